@@ -153,10 +153,13 @@ type Welcome struct {
 	// Grants are those of the session at Sequence: its token's, unless a moderator has replaced them.
 	Grants Grants `json:"grants"`
 	// TransportID is the generation of the Hello that created the connection's transport: either
-	// Resume.TransportID or the generation of the accepted Hello.
+	// Resume.TransportID or the generation of the accepted Hello. With RelayURL and CapabilityLinks, it can also be the
+	// transport that the client already has to Node.
 	TransportID uint64 `json:"transport_id"`
 	// Node is the sender.
 	Node Node `json:"node"`
+	// RelayURL is the node that passes this connection on to Node, or empty.
+	RelayURL string `json:"relay_url,omitempty"`
 	// FallbackURLs are other nodes, in the order in which the room's clients try them.
 	FallbackURLs []string `json:"fallback_urls,omitempty"`
 	// Link and Activation are as in Heartbeat.

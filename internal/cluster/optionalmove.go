@@ -84,13 +84,16 @@ func (a *Agent) evacuateStutteringOwners() {
 }
 
 // shouldReplaceSilentOwner takes a room in which most clients have reported since reportedAt that they receive nothing
-// from the owner in entry. A running owner must confirm that it has heard no client at all since before that. Otherwise the
-// cause is at these clients, which need a relay or only time.
+// from the owner in entry. A running owner must confirm that it has heard no client at all since before that, or be as slow
+// for this node. Otherwise the cause is at these clients, which need a relay or only time.
 func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportedAt time.Duration) bool {
 	if !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return true
 	}
 	owner := a.suspects[entry.Owner.Incarnation]
+	if owner.isSlow(a.uptime) {
+		return a.uptime-reportedAt >= silenceConfirmationDelay && a.mayRelieveOwner(entry) && a.tryOptionalClaim(entry.Room)
+	}
 	if !owner.isAnswering || owner.silentSince > min(reportedAt, owner.aliveAt)-reachability.NodeSilenceTimeout {
 		return false
 	}
@@ -102,4 +105,11 @@ func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportedAt time.Durat
 	}
 	isConfirmed := silentRoomCount >= minIndependentRoomCount || owner.aliveAt-reportedAt >= silenceConfirmationDelay
 	return isConfirmed && a.tryOptionalClaim(entry.Room)
+}
+
+// mayRelieveOwner reports whether the room in entry would be better off here than on its owner, which runs but answers late
+// or not at all. A room that has overloaded its owner would do the same here, and so would a cause that many nodes share.
+func (a *Agent) mayRelieveOwner(entry ownerEntry) bool {
+	owner := a.directory.nodes[entry.Owner.Incarnation]
+	return (owner == nil || !owner.Overloaded) && a.canTakeOptionalRoom(entry.Room) && !a.leases.isLatenessCommon
 }

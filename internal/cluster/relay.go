@@ -17,8 +17,9 @@ import (
 // owner decides everything: by its reply to a Probe whether to tunnel the connection, and by its ICE candidates whether
 // datagrams come here.
 
-// relayedMoveDelay is how long most of a room must be relayed before the owner tries to move it.
-const relayedMoveDelay = 3 * time.Second
+// relayedMoveDelay is how long most of a room must be relayed before the owner tries to move it. The SDKs have by
+// then tried twice to return to the owner.
+const relayedMoveDelay = 10 * time.Second
 
 // OpenTunnel is the Effect that passes Attach.Hello, and all later messages of its connection, to and from Target.
 type OpenTunnel struct {

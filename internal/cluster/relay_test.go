@@ -93,7 +93,7 @@ func TestMostlyRelayedRoomGetsOnePlannedMove(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	f.setRoomSize(id, replica.Size{})
 	f.setRoomSize(id, relayed)
-	f.advanceTime(3*time.Second - tick)
+	f.advanceTime(10*time.Second - tick)
 	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
 
 	f.advanceTime(29 * time.Second)

@@ -50,10 +50,13 @@ type suspect struct {
 	// unheard has the sessions that the last answer named, and silentSince is its NodeSilence as an uptime.
 	unheard     map[room.SecretHash]bool
 	silentSince time.Duration
+	// probedAt is the start of the last probe, and latency the duration of the last one that has ended.
+	probedAt, latency time.Duration
 }
 
 // recordReply takes a ProbeResult.Reply. A node of the previous release does not tell whether its clients reach it.
 func (s *suspect) recordReply(now time.Duration, reply *reachability.Reply) {
+	s.latency = now - s.probedAt
 	if s.unheard, s.silentSince = map[room.SecretHash]bool{}, math.MinInt64; reply == nil {
 		return
 	}
@@ -61,6 +64,11 @@ func (s *suspect) recordReply(now time.Duration, reply *reachability.Reply) {
 	for _, hash := range reply.Unheard {
 		s.unheard[hash] = true
 	}
+}
+
+// isSlow reports whether the node has been as late with a probe as its clients would notice.
+func (s *suspect) isSlow(now time.Duration) bool {
+	return s.latency >= reportedSilence || s.probe.inFlight && now-s.probedAt >= reportedSilence
 }
 
 // mayAnswer reports whether the node answers probes, or has had little time to.
@@ -146,7 +154,7 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 	if lapse := a.leases.findLapse(entry.Owner.Incarnation, leaseTimeout); lapse != nil && !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return a.buildClaim(previous, store.ClaimLapse, lapse)
 	}
-	if a.wouldReverseMove(entry) || !a.tryOptionalClaim(entry.Room) {
+	if a.wouldReverseMove(entry) || !a.mayRelieveOwner(entry) || !a.tryOptionalClaim(entry.Room) {
 		return nil
 	}
 	return a.buildClaim(previous, store.ClaimUnreachable, nil)
@@ -247,7 +255,7 @@ func (a *Agent) investigateSuspects() {
 		case len(suspect.waiting) > 0 && !suspect.crashed:
 			a.readLeases()
 			if suspect.probe.tryStart(a.uptime, probeInterval) {
-				suspect.probed = suspect.waiting
+				suspect.probed, suspect.probedAt = suspect.waiting, a.uptime
 				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.drain.active || a.degraded, Waiting: suspect.waiting}})
 			}
 		}

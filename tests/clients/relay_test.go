@@ -72,6 +72,14 @@ func TestClientThatCannotReachItsOwnerIsRelayed(t *testing.T) {
 			student.WaitForState(client.StateConnected)
 			student.WaitForCall(student.SetMuted(student.microphone.ID(), true))
 			waitUntil(t, "the tutor sees the mute", func() bool { return slices.Contains(tutor.listEventTypes("student"), protocol.EventMuted) })
+			if test.blocksSignaling {
+				student.UnblockSignaling(c.Nodes[0])
+				waitUntil(t, "the student has left its relay", func() bool {
+					welcomes := student.getWelcomes()
+					return welcomes[len(welcomes)-1].RelayURL == ""
+				})
+				student.waitForMediaFrom(tutor)
+			}
 			assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventMuted}, tutor.listEventTypes("student"))
 			for _, node := range c.Nodes {
 				log, err := os.ReadFile(node.LogPath)

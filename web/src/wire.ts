@@ -142,6 +142,7 @@ export interface Welcome {
   grants: Grants;
   transport_id: number;
   node: NodeInfo;
+  relay_url?: string;
   fallback_urls?: string[];
   link?: LinkInfo;
   activation?: Activation;

@@ -26,9 +26,10 @@ const (
 	silentNodeDelay = 500 * time.Millisecond
 	// dialDelay replaces it for a client that joins, or has been silent for slowClientTimeout, and may still be dialing this node.
 	// It also follows a late TLS handshake.
-	dialDelay = time.Second
-	// slowClientTimeout replaces sessionSilenceTimeout for a client that has reached this node while it waited at another.
-	slowClientTimeout = 2 * time.Second
+	dialDelay = 2 * time.Second
+	// slowClientTimeout replaces sessionSilenceTimeout for a client whose message or packet has reached this node while it
+	// waited at another. It is more likely slow, or on a lossy link, than cut off.
+	slowClientTimeout = 3 * time.Second
 	// reportGap ends a client's wait. It exceeds the time in which a client replaces its Hello.
 	reportGap = 1500 * time.Millisecond
 )
@@ -48,7 +49,8 @@ type Monitor struct {
 }
 
 type sessionRecord struct {
-	heardAt time.Time
+	// heardAt is the time of the last message, and packetAt that of the last RecordPacket.
+	heardAt, packetAt time.Time
 	// Other nodes have reported the session from waitingSince to reportedAt.
 	waitingSince, reportedAt time.Time
 }
@@ -60,6 +62,14 @@ func (m *Monitor) RecordMessage(now time.Time, hash room.SecretHash, isTunneled 
 	record.heardAt = now
 	if m.sessions[hash] = record; !isTunneled {
 		m.heardAt = now
+	}
+}
+
+// RecordPacket notes that the media of the session with hash still arrives, although its messages have stopped.
+func (m *Monitor) RecordPacket(now time.Time, hash room.SecretHash) {
+	if record, isKnown := m.sessions[hash]; isKnown {
+		record.packetAt = now
+		m.sessions[hash] = record
 	}
 }
 
@@ -95,10 +105,10 @@ func (m *Monitor) AnswerProbe(now time.Time, waiting []room.SecretHash) Reply {
 func (r sessionRecord) needsRelay(now time.Time, nodeSilence time.Duration) bool {
 	silence, wait := now.Sub(r.heardAt), now.Sub(r.waitingSince)
 	switch {
-	case silence < wait:
-		return silence >= slowClientTimeout
 	case silence-wait >= slowClientTimeout:
 		return wait >= dialDelay
+	case silence < wait || r.packetAt.After(r.heardAt):
+		return silence >= slowClientTimeout
 	case nodeSilence >= NodeSilenceTimeout:
 		return silence >= sessionSilenceTimeout && wait >= silentNodeDelay
 	default:

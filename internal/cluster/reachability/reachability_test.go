@@ -21,16 +21,17 @@ func TestTimeUntilAWaitingClientNeedsARelay(t *testing.T) {
 	const ms = time.Millisecond
 	// The times count from the first report.
 	for name, test := range map[string]struct {
-		heardUntil, lateUntil time.Duration
-		isNodeSilent          bool
-		expected              time.Duration
+		heardUntil, lateUntil    time.Duration
+		isNodeSilent, sendsMedia bool
+		expected                 time.Duration
 	}{
 		"path broke":                 {heardUntil: -500 * ms, expected: 200 * ms},
 		"path broke after a ping":    {heardUntil: -100 * ms, expected: 500 * ms},
 		"no client reaches the node": {heardUntil: -500 * ms, isNodeSilent: true, expected: 500 * ms},
-		"join or return":             {heardUntil: -time.Hour, expected: time.Second},
-		"slow client":                {heardUntil: 100 * ms, expected: 2100 * ms},
-		"late handshakes":            {heardUntil: -500 * ms, lateUntil: 3 * time.Second, expected: 4 * time.Second},
+		"join or return":             {heardUntil: -time.Hour, expected: 2 * time.Second},
+		"slow client":                {heardUntil: 100 * ms, expected: 3100 * ms},
+		"media still arrives":        {heardUntil: -time.Second, sendsMedia: true, expected: 2 * time.Second},
+		"late handshakes":            {heardUntil: -500 * ms, lateUntil: 3 * time.Second, expected: 5 * time.Second},
 		"client still pings":         {heardUntil: time.Hour, expected: never},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -43,6 +44,9 @@ func TestTimeUntilAWaitingClientNeedsARelay(t *testing.T) {
 				}
 				if test.lateUntil > 0 && offset <= test.lateUntil {
 					monitor.RecordLateHandshake(now)
+				}
+				if test.sendsMedia {
+					monitor.RecordPacket(now, alice)
 				}
 				if !test.isNodeSilent {
 					monitor.RecordDatagram(now)

@@ -68,18 +68,16 @@ func (r *Replica) checkAttach(session *session, hello protocol.Hello) *protocol.
 func (r *Replica) attachSession(session *session, attach Attach) {
 	id, hello := attach.Connection, attach.Hello
 	r.closeConnectionForReason(session, reasonDisplaced, protocol.Errorf(protocol.CodeRetry, "displaced by generation %d", hello.Generation))
-	isFirstAttach, resume := session.generation == 0, hello.Resume
+	isFirstAttach, resume, keepsTransport := session.generation == 0, hello.Resume, r.mayKeepTransport(session, attach)
 	session.generation, session.absentFor, r.attached[id] = hello.Generation, 0, session
 	session.connection = &connection{id: id, receivedAt: r.uptime, keepsLinks: hello.HasCapability(protocol.CapabilityLinks)}
 	session.connection.takesSpeakers = hello.HasCapability(protocol.CapabilitySpeakers)
 	session.connection.takesMessages = hello.HasCapability(protocol.CapabilityMessages)
-	keepsTransport := resume != nil && session.transport != nil && session.transport.generation == resume.TransportID &&
-		r.mayKeepTransport(session, attach.Tunnel.URL)
 	if !keepsTransport {
 		r.replaceTransport(session, attach, isFirstAttach && resume != nil && r.isActive())
 		session.transport.usesAudioCopies = hello.HasCapability(protocol.CapabilityAudioCopies)
 	}
-	session.connection.hasRelays, session.transport.awaitedAt = len(attach.Relays) > 0, r.uptime
+	session.connection.hasRelays, session.connection.relayURL, session.transport.awaitedAt = len(attach.Relays) > 0, attach.Tunnel.URL, r.uptime
 	if resume != nil {
 		r.recordAppliedSequence(session, resume.Sequence)
 	}
@@ -128,7 +126,7 @@ func (r *Replica) buildWelcome(session *session) *protocol.Welcome {
 		Sequence:     r.state.Sequence,
 		Capabilities: r.listCapabilities(),
 	}
-	welcome.ResumeWindowMilliseconds = r.config.ResumeWindow.Milliseconds()
+	welcome.ResumeWindowMilliseconds, welcome.RelayURL = r.config.ResumeWindow.Milliseconds(), session.connection.relayURL
 	if r.writer != nil {
 		welcome.FallbackURLs, welcome.Link = r.writer.status.FallbackURLs, r.writer.nameStandby(session)
 	} else {

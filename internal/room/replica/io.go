@@ -156,6 +156,8 @@ type Effects struct {
 	NeedsReclaim bool
 	// MediaOnlySessions send packets but no messages to this replica, which does not own the room.
 	MediaOnlySessions []room.SecretHash
+	// SilentSenders still send packets to this replica, although their messages have stopped.
+	SilentSenders []room.SecretHash
 	// ModerationReplies must go out after Table is installed.
 	ModerationReplies []ModerationReply
 	// Delivery, if set, is a webhook to send. It needs exactly one DeliveryResult.

@@ -18,11 +18,7 @@ const (
 
 // reportIfMediaOnly runs for each MediaReceived of session.
 func (r *Replica) reportIfMediaOnly(session *session) {
-	signaledAt := session.signaledAt
-	if session.connection != nil {
-		signaledAt = session.connection.receivedAt
-	}
-	if r.writer == nil && r.uptime-signaledAt >= mediaOnlyDelay {
+	if r.writer == nil && r.uptime-session.getSignalingTime() >= mediaOnlyDelay {
 		r.effects.MediaOnlySessions = append(r.effects.MediaOnlySessions, session.hash)
 	}
 }

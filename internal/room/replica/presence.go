@@ -25,6 +25,9 @@ func (input MediaReceived) applyTo(r *Replica) {
 			session.transport.hasConnected, session.transport.relayURL = true, input.RelayURL
 			session.relaySearch.isActive = session.relaySearch.isActive && input.RelayURL != ""
 			r.reportIfMediaOnly(session)
+			if r.hasOutlastedSignaling(session) && r.writer != nil {
+				r.effects.SilentSenders = append(r.effects.SilentSenders, session.hash)
+			}
 		}
 	}
 }
@@ -36,11 +39,15 @@ func (w *writer) hasSignaling(session *session) bool {
 
 // hasOnlyMedia reports whether the session's connection is closed or silent while its transport still delivers packets.
 func (w *writer) hasOnlyMedia(session *session) bool {
-	signaledAt := session.signaledAt
-	if session.connection != nil {
-		signaledAt = session.connection.receivedAt
+	return !w.hasSignaling(session) && session.mediaReceivedAt-session.getSignalingTime() >= trailingMediaDuration && w.hasRecentMedia(session)
+}
+
+// getSignalingTime returns the arrival of the last message on any connection.
+func (s *session) getSignalingTime() time.Duration {
+	if s.connection != nil {
+		return s.connection.receivedAt
 	}
-	return !w.hasSignaling(session) && session.mediaReceivedAt-signaledAt >= trailingMediaDuration && w.hasRecentMedia(session)
+	return s.signaledAt
 }
 
 func (r *Replica) hasRecentMedia(session *session) bool {

@@ -68,11 +68,24 @@ func (s *relaySearch) selectRelays(relays []Relay, standbyURL string) (selected 
 	return selected
 }
 
-// mayKeepTransport reports whether the candidates of the session's transport suit a connection through the tunnel of
-// tunnelURL, or a direct one if that is empty. Packets that merely trail the last message may have ended with it.
-func (r *Replica) mayKeepTransport(session *session, tunnelURL string) bool {
-	hasOutlastedSignaling := r.hasLivePackets(session) && session.mediaReceivedAt-session.signaledAt > maxLivePacketAge
-	return session.transport.tunnelURL == tunnelURL || session.transport.tunnelURL == "" && hasOutlastedSignaling
+// mayKeepTransport reports whether attach continues the session's transport. It runs between two connections.
+func (r *Replica) mayKeepTransport(session *session, attach Attach) bool {
+	resume, kept := attach.Hello.Resume, session.transport
+	switch {
+	case resume == nil || kept == nil:
+		return false
+	case kept.tunnel.URL == "" && attach.Tunnel.URL != "":
+		// A Hello to the standby names the transport of that link, although the client still has this one.
+		isNamed := resume.TransportID == kept.generation || resume.TransportID != 0 && attach.Hello.HasCapability(protocol.CapabilityLinks)
+		return isNamed && r.hasOutlastedSignaling(session)
+	default:
+		return resume.TransportID == kept.generation && kept.tunnel.URL == attach.Tunnel.URL
+	}
+}
+
+// hasOutlastedSignaling excludes packets that merely trail the last message, and may have ended with it.
+func (r *Replica) hasOutlastedSignaling(session *session) bool {
+	return r.hasLivePackets(session) && session.mediaReceivedAt-session.getSignalingTime() > maxLivePacketAge
 }
 
 func (r *Replica) hasLivePackets(session *session) bool {
@@ -81,15 +94,20 @@ func (r *Replica) hasLivePackets(session *session) bool {
 
 // listCandidates returns the candidates of the transport that attach creates, in order of preference.
 func (r *Replica) listCandidates(session *session, attach Attach) (candidates []netip.AddrPort) {
-	candidates = slices.Concat(r.config.Endpoint.Candidates, attach.Tunnel.MediaAddresses)
-	if !r.hasLivePackets(session) {
-		candidates = slices.Concat(attach.Tunnel.MediaAddresses, r.config.Endpoint.Candidates)
+	switch own, previous := r.config.Endpoint.Candidates, session.transport; {
+	case attach.Tunnel.URL == "" && previous != nil && previous.relayURL != "" && previous.relayURL == previous.tunnel.URL:
+		// The client returns from a tunnel, and only its signaling is known to reach this node again.
+		candidates = slices.Concat(own, previous.tunnel.MediaAddresses)
+	case r.hasLivePackets(session) && (previous == nil || previous.relayURL == ""):
+		candidates = slices.Concat(own, attach.Tunnel.MediaAddresses)
+	default:
+		candidates = slices.Concat(attach.Tunnel.MediaAddresses, own)
 	}
 	if r.writer == nil {
 		return candidates
 	}
 	for _, relay := range session.relaySearch.selectRelays(attach.Relays, r.writer.status.StandbyURL) {
-		if relay.URL != attach.Tunnel.URL {
+		if !slices.Contains(candidates, relay.MediaAddresses[0]) {
 			candidates = append(candidates, relay.MediaAddresses...)
 		}
 	}
@@ -146,7 +164,9 @@ func (w *writer) findMainRelay() (mainURL string) {
 	var urls []string
 	for _, session := range w.sessions {
 		if session.transport != nil && session.transport.relayURL != "" && w.hasRecentMedia(session) {
-			urls = append(urls, session.transport.relayURL)
+			if participant, _ := w.state.FindParticipant(session.identity); !participant.Kind.IsHidden() {
+				urls = append(urls, session.transport.relayURL)
+			}
 		}
 	}
 	if 2*len(urls) <= len(w.sessions) {

@@ -57,8 +57,9 @@ func TestTunneledClientKeepsOnlyATransportWhosePacketsArrive(t *testing.T) {
 	alice.silent = true
 	f.repeatInputs(time.Second, replica.MediaReceived{TransportID: uint64(alice.id)})
 	f.tunnel = buildRelay(2)
-	alice = f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 1})
-	require.EqualValues(t, 1, alice.welcome.TransportID)
+	alice = f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 7})
+	require.EqualValues(t, 1, alice.welcome.TransportID, "the Hello names the transport of the standby link")
+	require.Equal(t, f.tunnel.URL, alice.welcome.RelayURL)
 
 	alice.isMediaBlocked = true
 	f.advanceTime(700 * time.Millisecond)
@@ -67,8 +68,9 @@ func TestTunneledClientKeepsOnlyATransportWhosePacketsArrive(t *testing.T) {
 	f.requirePorts(alice, 2, ownPort)
 	require.EqualValues(t, 3, f.resumeSession("alice", 4, protocol.Resume{Sequence: 1, TransportID: 3}).welcome.TransportID)
 
+	f.stepOwner(replica.MediaReceived{TransportID: uint64(alice.id), RelayURL: f.tunnel.URL})
 	f.tunnel = replica.Relay{}
-	f.requirePorts(f.resumeSession("alice", 5, protocol.Resume{Sequence: 1, TransportID: 3}), ownPort)
+	f.requirePorts(f.resumeSession("alice", 5, protocol.Resume{Sequence: 1, TransportID: 3}), ownPort, 2)
 }
 
 func TestTunneledClientWhosePacketsMayStillArriveGetsBothPaths(t *testing.T) {

@@ -79,6 +79,8 @@ type connection struct {
 	keepsLinks bool
 	// hasRelays tells that Attach.Relays was not empty.
 	hasRelays bool
+	// relayURL is Attach.Tunnel.URL.
+	relayURL string
 	// isPromoted tells that the connection is older than the writer.
 	isPromoted bool
 	// takesMessages tells that the client has protocol.CapabilityMessages.

@@ -44,8 +44,9 @@ type transport struct {
 	hasConnected bool
 	// awaitedAt is the uptime since which the transport has had both streams and its current connection.
 	awaitedAt time.Duration
-	// tunnelURL is Attach.Tunnel.URL of the connection that created it, and relayURL is that of the last MediaReceived.
-	tunnelURL, relayURL string
+	// tunnel is that of the Attach that created it, and relayURL that of the last MediaReceived.
+	tunnel   Relay
+	relayURL string
 }
 
 // isNegotiating reports whether the transport cannot carry one of its streams yet. A client reports a link as
@@ -74,7 +75,7 @@ func (r *Replica) replaceTransport(session *session, attach Attach, resumed bool
 		config.SignUfrag = endpoint.SignUfrag
 	}
 	session.transport = &transport{
-		connection: session.connection.id, generation: session.generation, createdAt: r.uptime, negotiator: negotiation.New(config), tunnelURL: attach.Tunnel.URL,
+		connection: session.connection.id, generation: session.generation, createdAt: r.uptime, negotiator: negotiation.New(config), tunnel: attach.Tunnel,
 	}
 	session.transport.codecs = selectKnownCodecs(attach.Hello.Codecs)
 	r.refreshSubscriptions(session)

@@ -139,6 +139,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 		c.reportSpeakers()
 		c.advanceSearch()
 		c.dialStandbyIfDue()
+		c.dialOwnerDirectlyIfDue()
 		c.sendPings()
 		c.publishState()
 		c.markSettledTransition()

@@ -20,6 +20,8 @@ type attachment struct {
 	lastSentID uint64
 	// resendAt, if not 0, is when the pending requests are sent again after a retry outcome.
 	resendAt time.Duration
+	// nextDirectDialAt is set only on a relayed connection.
+	nextDirectDialAt time.Duration
 }
 
 func (c *Client) isPrimary(l *link) bool {

@@ -58,6 +58,7 @@ type targetRole int
 
 const (
 	roleOther targetRole = iota
+	// roleStandby is the standby, or the relay of the last connection.
 	roleStandby
 	// roleOwner is the last owner, a node that a redirect has named, or the first seed of a join.
 	roleOwner
@@ -89,6 +90,9 @@ func (c *Client) startSearch(isRedirected bool) {
 	} else {
 		for _, url := range c.welcome.FallbackURLs[:min(len(c.welcome.FallbackURLs), 1)] {
 			addLikelyTarget(url, roleStandby, isRedirected || c.hasReceivedWithin(c.findLinkByURL(url), abandonTimeout))
+		}
+		if c.welcome.RelayURL != "" {
+			addLikelyTarget(c.welcome.RelayURL, roleStandby, isRedirected)
 		}
 		addLikelyTarget(c.welcome.Node.URL, roleOwner, isRedirected)
 		c.search.addSuspect(c.welcome.Node.Incarnation)

@@ -65,6 +65,14 @@ func (d *relayDriver) recordMessage(hash room.SecretHash, isTunneled bool) {
 	d.monitor.RecordMessage(time.Now(), hash, isTunneled)
 }
 
+func (d *relayDriver) recordPackets(hashes []room.SecretHash) {
+	for _, hash := range hashes {
+		d.mutex.Lock()
+		d.monitor.RecordPacket(time.Now(), hash)
+		d.mutex.Unlock()
+	}
+}
+
 func (d *relayDriver) recordLateHandshake() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

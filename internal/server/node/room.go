@@ -193,6 +193,7 @@ func (d *roomDriver) executeEffects(effects replica.Effects) {
 	for _, read := range effects.HistoryReads {
 		d.startHistoryRead(read)
 	}
+	n.relay.recordPackets(effects.SilentSenders)
 	d.executeBackendEffects(effects)
 	for _, transition := range effects.Transitions {
 		d.reportTransition(d.epoch, transition)

@@ -124,9 +124,6 @@ func (r *result) checkRecovery() []check {
 	if recent := r.seconds[max(len(r.seconds)-rebalancingSeconds, 0):]; slices.ContainsFunc(sumSeconds(recent).claims, isRebalancing) {
 		extraSeconds = float64(last.events[clientConnections]) * cpuTimePerConnection.Seconds()
 	}
-	if r.fault.needsRelays {
-		extraSeconds += relayedPacket.getCost(last.work[relayedPacket]).Seconds()
-	}
 	unservedCount := last.events[samplesWithoutMedia] + last.events[samplesReconnecting] + last.events[samplesWithLateChange]
 	return []check{
 		{"at the end: samples of unserved clients", float64(unservedCount), 0},

@@ -48,7 +48,7 @@ type allowance struct {
 	mayMoveRooms bool
 	// needsVotes tells that those nodes keep forwarding without the store.
 	needsVotes bool
-	// needsRelays tells that other nodes may relay the affected clients, also after the fault.
+	// needsRelays tells that other nodes may relay the affected clients.
 	needsRelays bool
 	// These two are means over the affected clients.
 	connectionsPerClient float64
@@ -86,7 +86,7 @@ var faults = []fault{
 		allowance{connectionsPerClient: 12, timeWithoutMedia: 50 * time.Millisecond}},
 	{"relayed-clients", "a third of all clients cannot reach their owner", 10 * time.Second, blockSomeClients,
 		allowance{connectionsPerClient: 4, timeWithoutMedia: 1500 * time.Millisecond, needsRelays: true}},
-	{"relayed-zone", "the owners of one zone are reached by only one client per room", 10 * time.Second, blockZone,
+	{"relayed-zone", "the owners of one zone are reached by only one client per room", 14 * time.Second, blockZone,
 		allowance{mayMoveRooms: true, connectionsPerClient: 4, timeWithoutMedia: time.Second, needsRelays: true}},
 	{"network-switch", "every client changes its address", 0, switchNetworks, allowance{connectionsPerClient: 4, timeWithoutMedia: 50 * time.Millisecond}},
 	{"client-outage", "every client is offline", 10 * time.Second, disconnectClients, allowance{connectionsPerClient: 6, timeWithoutMedia: 700 * time.Millisecond}},

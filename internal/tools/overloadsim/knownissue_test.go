@@ -16,7 +16,7 @@ func assertFailedChecks(t *testing.T, nodeCount int, faultName string, duration 
 }
 
 func TestKnownIssueReturnAtTheEndOfTheResumeWindowFloodsTheNodes(t *testing.T) {
-	assertFailedChecks(t, smallNodeCount, "client-outage", resumeWindow-500*time.Millisecond, "client-seconds without media", "client connections")
+	assertFailedChecks(t, smallNodeCount, "client-outage", resumeWindow-500*time.Millisecond, "client connections", "CPU seconds")
 }
 
 func TestKnownIssueMediaPausesIfBothReplicasLoseTheStore(t *testing.T) {
@@ -24,5 +24,5 @@ func TestKnownIssueMediaPausesIfBothReplicasLoseTheStore(t *testing.T) {
 }
 
 func TestKnownIssueFullLinksOutlastALongTrigger(t *testing.T) {
-	assertFailedChecks(t, 2*smallNodeCount, "full-links", 12*time.Second, "at the end: samples of unserved clients")
+	assertFailedChecks(t, 2*smallNodeCount, "full-links", 12*time.Second, "peer calls", "peer bytes")
 }

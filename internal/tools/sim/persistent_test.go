@@ -4,6 +4,7 @@ import (
 	"flag"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -19,15 +20,18 @@ func TestRoomsAreServedWhileFaultsLast(t *testing.T) {
 		require.NoError(t, sim.RunPersistentFaults(*firstSeed, os.Stdout).Violation)
 		return
 	}
+	var relayedMoveCount atomic.Int64
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*persistentSeedCount; seed++ {
 		group.Go(func() error {
-			if result := sim.RunPersistentFaults(seed, nil); result.Violation != nil || result.Counts["client served during a fault"] == 0 {
+			result := sim.RunPersistentFaults(seed, nil)
+			if relayedMoveCount.Add(int64(result.Counts["handover requested: unreachable"])); result.Violation != nil || result.Counts["client served during a fault"] == 0 {
 				t.Errorf("-trace-seed -first-seed %d: %v", seed, result.Violation)
 			}
 			return nil
 		})
 	}
 	require.NoError(t, group.Wait())
+	require.Positive(t, relayedMoveCount.Load(), "no mostly relayed room has moved")
 }

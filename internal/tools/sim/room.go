@@ -115,6 +115,9 @@ func (r *runningRoom) step() {
 	for _, send := range effects.Sends {
 		n.execute(func() { n.connections[send.Connection].sendToClient(send.Message) })
 	}
+	for _, hash := range effects.SilentSenders {
+		n.reachability.RecordPacket(n.readClock(), hash)
+	}
 	for _, transition := range effects.Transitions {
 		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, transition)
 		n.world.counts[string(transition.Kind)]++

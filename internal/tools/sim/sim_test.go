@@ -34,7 +34,7 @@ var expectedCounts = append(sim.ListFaultNames(),
 	"resume", "rollback", "log trimmed", "left: session_expired", "left: session_left", "room deleted", "room released",
 	"left: session_removed", "rejected: muted_by_moderator", "rejected: rate_limited",
 	"moderation: retry", "transport checked against a restriction", "webhook repeated",
-	"standby checked", "retiring replica checked", "stream restored in a store outage", "handover requested: unreachable",
+	"standby checked", "retiring replica checked", "stream restored in a store outage",
 	"tunnel opened", "media relayed", "stale transport without a permit", "moderation: unconfirmed",
 )
 

@@ -20,6 +20,7 @@ import { sendPings } from "./ping.js";
 import { type Attachment, isAttached, sendRequests } from "./primary.js";
 import { handleNetworkChanged } from "./probe.js";
 import { isWrongClusterRefusal } from "./refusal.js";
+import { dialOwnerDirectlyIfDue } from "./relay.js";
 import { advanceLinks, dialStandbyIfDue, handleLinkMessage } from "./replica.js";
 import { RequestQueue } from "./requests.js";
 import { createRoster, type Roster } from "./roster.js";
@@ -147,6 +148,7 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
     reportSpeakers(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
+    dialOwnerDirectlyIfDue(client);
     sendPings(client);
     publishState(client);
   }

@@ -32,6 +32,8 @@ export interface Attachment {
   lastSentId: number;
   /** When the pending requests are sent again. */
   resendAt?: number;
+  /** Set only on a relayed connection. */
+  nextDirectDialAt?: number;
 }
 
 export type AttachedClient = Client & { primary: Attachment; welcome: Welcome; ownerLink: OpenLink };

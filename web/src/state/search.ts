@@ -68,6 +68,7 @@ function createSearch(client: Client, { isRedirected = false, delay = 0 } = {}):
     "standby",
     isRedirected || hasReceivedWithin(client, links.get(standbyUrl ?? ""), ABANDON_TIMEOUT_MS),
   );
+  addLikelyTarget(welcome?.relay_url, "standby", isRedirected);
   addLikelyTarget(welcome?.node.url ?? seeds[0], "owner", isRedirected);
   addSuspect(search, welcome?.node.incarnation);
   for (const url of [...(welcome?.fallback_urls ?? []), ...seeds]) addTarget(search, url);

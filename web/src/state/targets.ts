@@ -25,7 +25,7 @@ export interface Search {
 
 export interface Target {
   readonly url: string;
-  /** An `owner` is the last owner, a node that a redirect has named, or the first seed of a join. */
+  /** An `owner` is the last owner, a node that a redirect has named, or the first seed of a join. A `standby` may be the last relay. */
   role?: "owner" | "standby";
   dialCount: number;
   dialedAt: number;

@@ -2050,6 +2050,7 @@ function createSearch(client, { isRedirected = false, delay = 0 } = {}) {
     "standby",
     isRedirected || hasReceivedWithin(client, links.get(standbyUrl ?? ""), ABANDON_TIMEOUT_MS)
   );
+  addLikelyTarget(welcome?.relay_url, "standby", isRedirected);
   addLikelyTarget(welcome?.node.url ?? seeds[0], "owner", isRedirected);
   addSuspect(search, welcome?.node.incarnation);
   for (const url of [...welcome?.fallback_urls ?? [], ...seeds]) addTarget(search, url);
@@ -2471,6 +2472,22 @@ function buildPing(client, link) {
   };
 }
 
+// src/state/relay.ts
+var FIRST_DIRECT_DIAL_DELAY_MS = 2e3;
+var DIRECT_DIAL_INTERVAL_MS = 4e3;
+function dialOwnerDirectlyIfDue(client) {
+  if (!isAttached(client) || !client.welcome.relay_url || client.search) return;
+  const { primary, uptime } = client;
+  closeAttempts(
+    client,
+    ({ isPassive, hasSentHello, receivedAt }) => !isPassive && !hasSentHello && uptime - receivedAt >= DIAL_TIMEOUT_MS
+  );
+  primary.nextDirectDialAt ??= uptime + addJitter(client, FIRST_DIRECT_DIAL_DELAY_MS);
+  if (uptime < primary.nextDirectDialAt || hasResumePending(client) || client.leave) return;
+  primary.nextDirectDialAt = uptime + addJitter(client, DIRECT_DIAL_INTERVAL_MS);
+  startAttempt(client, client.welcome.node.url);
+}
+
 // src/state/replica.ts
 var UNUSED_LINK_TIMEOUT_MS = 3e3;
 function handleLinkMessage(client, link, message) {
@@ -2641,6 +2658,7 @@ function stepClient(client, now, inputs) {
     reportSpeakers(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
+    dialOwnerDirectlyIfDue(client);
     sendPings(client);
     publishState(client);
   }
