@@ -47,3 +47,11 @@ func (c *client) resolveAudioPauses() {
 		s.pauses = pauses.intersect(mergeIntervals(permitted...)...)
 	}
 }
+
+// findShedPeriods returns the times at which audio was sent or due that an announced pause withheld. No outage has lost it.
+func (s *stream) findShedPeriods() intervalSet {
+	if s.track.isVideo {
+		return nil
+	}
+	return s.pauses.expand(s.getTransitTime())
+}

@@ -30,7 +30,7 @@ func (r *room) measureInterruption(c *client, fault history.Fault, restored hist
 		if s.track.isVideo || len(s.subscriptions) == 0 {
 			continue
 		}
-		due := s.findPlayoutPeriods()
+		due := s.findPlayoutPeriods().subtract(s.findShedPeriods())
 		sample.AudioGap = max(sample.AudioGap, s.findLongestArrivalGap(due, period))
 		// A packet that was sent just before the fault may still have been on its way.
 		sendTimes := due.intersect(interval{period.start - s.getTransitTime(), period.end})

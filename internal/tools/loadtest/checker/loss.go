@@ -22,7 +22,7 @@ func (r *room) countOutageLoss(s *stream, missing gap, vicinity interval) (count
 		// The outage that a join or a leave causes only touches an active period.
 		inner := subscription.active.intersect(vicinity).expand(-1)
 		if s.subscriber.mediaOutages.overlaps(inner) || s.track.publisher.mediaOutages.overlaps(inner) {
-			count += r.countMissing(s.track, missing, mergeIntervals(s.findDuePeriod(subscription, missing)))
+			count += r.countMissing(s.track, missing, s.findDuePeriod(subscription, missing).subtract(s.findShedPeriods()))
 		}
 	}
 	return count

@@ -136,6 +136,18 @@ func TestAnnouncedAudioSheddingIsAccepted(t *testing.T) {
 	assert.Zero(t, measurements.PacketsLost)
 }
 
+func TestAudioThatIsShedAfterAnOutageIsNotLost(t *testing.T) {
+	measureLoss := func(pause time.Duration) uint64 {
+		b := newBuilder(t)
+		b.joinSpeakers()
+		b.killOwner()
+		b.resumeAll()
+		b.bob.pauseTrack("microphone", pause)
+		return measureRun(b).PacketsLost
+	}
+	assert.Equal(t, measureLoss(time.Second), measureLoss(4*time.Second))
+}
+
 func TestRoomThatExceedsItsNodeMayStayPaused(t *testing.T) {
 	b := newBuilder(t)
 	b.joinSpeakers()
