@@ -24,6 +24,8 @@ const (
 	minPacketLimitedRate = 30_000
 	// Protected audio is shed together with the video if more than a fifth of it does not fit.
 	minProtectedRatio = 0.8
+	// Otherwise it follows once the video has at most negligibleVideoRatio of the audio's bitrate.
+	negligibleVideoRatio = 0.1
 	// One reduction keeps at least minReductionFactor.
 	minReductionFactor = 0.3
 	// capacityLifetime is how long Status has a capacity after the last shedding for it.
@@ -122,7 +124,8 @@ func (g *linkGovernor) isOverflowing(now time.Time) bool {
 }
 
 func (g *linkGovernor) isLossShared(now time.Time) bool {
-	return g.isSettling(now) || now.Sub(g.suspectedAt) < suspicionTime || g.probe.isInEffect(now)
+	isUnconfirmed := g.futileCount > 0 && now.Sub(g.reducedAt) < settleTime+maxLossWindow
+	return g.isSettling(now) || isUnconfirmed || now.Sub(g.suspectedAt) < suspicionTime || g.probe.isInEffect(now)
 }
 
 // addWindow reports whether shared completes the evidence of a full link.
@@ -154,8 +157,8 @@ func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms deman
 		g.bits.budget, g.packets.budget, g.capacity, g.toleratedUntil = budget{}, budget{}, rate{}, now.Add(toleranceTime)
 		return
 	}
-	isWithoutVideo := g.limit.IsActive && g.limit.Bitrate == 0
-	if g.futileCount++; isWithoutVideo && g.limit.AudioCount <= minAudioCount {
+	isWithoutVideo := g.limit.IsActive && allocation.Video <= negligibleVideoRatio*allocation.Audio
+	if g.futileCount++; g.limit.IsActive && g.limit.AudioCount <= minAudioCount {
 		return // Nothing is left to shed.
 	}
 	if delivered.packets >= minPacketLimitedRate || g.packets.limit.IsActive || g.futileCount > 1 {

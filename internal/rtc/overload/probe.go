@@ -14,6 +14,8 @@ const (
 	probeEffectDuration = time.Second
 	// maxProbeQueueDelay is the rise of the shared queueing delay at which a probe fails.
 	maxProbeQueueDelay = 15 * time.Millisecond
+	// maxBaseDelayRise per window keeps the queue of a burst from hiding that of the next probe.
+	maxBaseDelayRise = 10 * time.Millisecond
 )
 
 // probeStep pads the output to gain times the known capacity, for duration.
@@ -40,7 +42,7 @@ type linkProbe struct {
 	successCount  int
 	step          probeStep
 	isPoliced     bool
-	// baseQueueDelay is that of the last window without a probe.
+	// baseQueueDelay follows the windows without a probe.
 	baseQueueDelay time.Duration
 	hasFeedback    bool
 }
@@ -59,7 +61,7 @@ func (p *linkProbe) getPaddingShares(now time.Time) Traffic {
 // addWindow reports whether the window belongs to a probe, and so tells nothing about the streams alone.
 func (p *linkProbe) addWindow(now time.Time, queueDelay time.Duration, hasExcessiveLoss bool) (isProbed bool) {
 	if !p.isInEffect(now) {
-		p.baseQueueDelay = queueDelay
+		p.baseQueueDelay = min(queueDelay, p.baseQueueDelay+maxBaseDelayRise)
 		return false
 	}
 	p.hasFeedback = now.Sub(p.startedAt) >= p.step.duration+feedbackTime-UpdateInterval/2
