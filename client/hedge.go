@@ -72,6 +72,20 @@ func (r *remoteTracks) mergePacket(t *remoteTrack, transportID uint64, packet *r
 	return mergedTransportID, t.merger.MergePacket(id, &packet.Header, t.hasPauseGap || t.hasMuteGap)
 }
 
+// declineOfferedCopies keeps source from asking for the packets before its first ones that another link has delivered.
+func (s *Session) declineOfferedCopies(source *mediaTransport, packet Packet) {
+	sequenceNumber := packet.RTP.SequenceNumber
+	if sequenceNumber == 0 || sequenceNumber > 2*hedge.MaxOfferedCount {
+		return
+	}
+	if track := s.remoteTracks.findTrack(packet.TrackID); track != nil {
+		s.remoteTracks.mutex.Lock()
+		mask := track.merger.ListNeedlessPackets(transport.ReadPacketID(packet.RTP))
+		s.remoteTracks.mutex.Unlock()
+		source.CancelRepairs(packet.RTP.SSRC, sequenceNumber, mask)
+	}
+}
+
 // silenceReporter connects a hedge.SilenceMonitor to a session's links. It is safe for concurrent use.
 type silenceReporter struct {
 	mutex   sync.Mutex

@@ -13,6 +13,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/sdk/clientstate"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // packetIDExtension is that of docs/media.md.
@@ -68,4 +69,36 @@ func TestIdentifiedAudioKeepsItsNumbersAndTimestamps(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) { require.Equal(t, test.expected, mergeAudio(t, test.arrivals, test.getTimestamp)) })
 	}
+}
+
+func TestResubscribedAudioStartsAtTheOwnersFirstPacket(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delivered []uint32
+		s := &Session{config: Config{OnPacket: func(packet Packet) { delivered = append(delivered, packet.RTP.Timestamp/960) }}}
+		s.route.Store(&route{})
+		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track"}})
+		receivePacket := func(number uint32, isOwner bool) {
+			packet := &rtp.Packet{Header: rtp.Header{Timestamp: 960 * number}}
+			require.NoError(t, packet.SetExtension(packetIDExtension, binary.BigEndian.AppendUint32(nil, uint32(rtpstream.NewPacketID(uint64(number))))))
+			if s.remoteTracks.acceptsLink("track", isOwner) {
+				s.acceptPacket(1, Packet{TrackID: "track", RTP: packet})
+			}
+		}
+		resubscribe := func() {
+			call := &Call{request: protocol.Request{TrackID: "track"}}
+			s.remoteTracks.setUnsubscribe("track", call)
+			s.remoteTracks.completeUnsubscribe(call, func(string) bool { return true })
+		}
+		for _, first := range []uint32{10, 30} {
+			resubscribe()
+			receivePacket(first-2, false)
+			receivePacket(first, true)
+			receivePacket(first-1, false)
+			receivePacket(first+1, false)
+		}
+		resubscribe()
+		time.Sleep(maxBacklogAge)
+		receivePacket(200, false) // The owner has failed before its first packet.
+		require.Equal(t, []uint32{10, 11, 30, 31, 200}, delivered)
+	})
 }

@@ -18,6 +18,9 @@ import (
 // maxPlannedMoveDuration covers the owner's wait for links, the keyframes, and the previous node's last retransmissions.
 const maxPlannedMoveDuration = 8 * time.Second
 
+// maxBacklogAge exceeds the age of any packet that a stalled replica forwards when it wakes, which its permit bounds.
+const maxBacklogAge = 3 * time.Second
+
 // remoteTracks decides which received packets reach the application, and with which headers. It outlives
 // the transports, and is safe for concurrent use.
 type remoteTracks struct {
@@ -39,6 +42,8 @@ type remoteTrack struct {
 	// unsubscribe is the last such call. It drops the packets until it has an outcome, which makes it
 	// completedUnsubscribe too, and the roster has the subscription.
 	unsubscribe, completedUnsubscribe *Call
+	// Until awaitsOwnerUntil, only the owner's link may deliver the first audio packet of a new subscription.
+	awaitsOwnerUntil time.Time
 	// deferred are late packets of a previous node, which wait for the end of the current node's frame.
 	deferred []deferredPacket
 	// isMuted follows the roster. hasMuteGap lasts from a mute until the first packet after the unmute.
@@ -156,15 +161,18 @@ func (r *remoteTracks) followRoster(isSubscribed func(trackID string) bool) {
 	defer r.mutex.Unlock()
 	for trackID, track := range r.tracks {
 		if track.unsubscribe != nil && track.unsubscribe == track.completedUnsubscribe && isSubscribed(trackID) {
-			track.unsubscribe = nil
+			track.unsubscribe, track.awaitsOwnerUntil = nil, time.Now().Add(maxBacklogAge)
 		}
 	}
 }
 
-func (r *remoteTracks) isUnsubscribed(trackID string) bool {
+// acceptsLink applies the last unsubscribe of trackID. Another replica than the owner may have missed both it and the next
+// subscribe, and deliver its backlog. The owner's first packet tells the merger where the subscription begins.
+func (r *remoteTracks) acceptsLink(trackID string, isOwner bool) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.tracks[trackID] != nil && r.tracks[trackID].unsubscribe != nil
+	track := r.tracks[trackID]
+	return track == nil || track.unsubscribe == nil && (isOwner || track.isVideo || !track.hasPauseGap || !time.Now().Before(track.awaitsOwnerUntil))
 }
 
 func (r *remoteTracks) recordMutes(current roster.Roster) {
@@ -276,6 +284,9 @@ func (s *Session) receivePacket(source *mediaTransport, transportID uint64, pack
 	if !source.FilterPacket(packet.RTP.SSRC, s.acceptsTrack(source, packet.TrackID) && s.hasCurrentCodec(packet)) {
 		return
 	}
+	if isIdentified {
+		s.declineOfferedCopies(source, packet)
+	}
 	isNew := s.acceptPacket(transportID, packet)
 	if isNew && isIdentified && !isActive {
 		s.silenceReporter.recordStandbyAudio()
@@ -283,7 +294,7 @@ func (s *Session) receivePacket(source *mediaTransport, transportID uint64, pack
 }
 
 func (s *Session) acceptsTrack(source *mediaTransport, trackID string) bool {
-	return s.allowsMedia(source, trackID) && !s.remoteTracks.isUnsubscribed(trackID)
+	return s.allowsMedia(source, trackID) && s.remoteTracks.acceptsLink(trackID, source == s.route.Load().primary)
 }
 
 // requestFilteredKeyframes restarts the videos that are accepted again. A static one has no next packet that would.

@@ -38,8 +38,11 @@ In 2 of 77 unsubscribes, the subscriber received about 100 ms of audio that had 
 A replica that is stalled through both changes wakes with its old table and a backlog. An old owner forwards the originals, and a standby answers the queued silence reports with copies.
 The SDK accepts the track again by then, and a packet's number does not tell when it was spoken. If a newer packet arrives first, the merger drops the backlog, so a direct attempt succeeded in 4 of 9 runs.
 
-This is known issue M20. The subscriber had the grant throughout, and gets nothing until it subscribes again. A moderation is confirmed only after such a replica has it or has lost its permit.
-A fix needs the owner to tell the subscriber the first packet number of a subscription. The randomized test exempts an unsubscribe's packets only if they arrive after the next subscribe.
+The subscriber had the grant throughout, and gets nothing until it subscribes again. A moderation is confirmed only after such a replica has it or has lost its permit.
+
+**The fix** needs no message, because the owner's first packet already tells the first number of a subscription. Until it arrives, the SDK refuses that audio from other links, and afterward the merger refuses lower numbers.
+The wait ends after 3 s, when no permit can cover such a backlog any longer, so an owner that fails before that packet cannot silence the track. Estimating when a packet was spoken from its timestamp was rejected: an application's clock may drift or stop.
+The randomized test no longer exempts these packets.
 
 ## An uninjected store outage
 

@@ -25,11 +25,11 @@ func (r *router) hedgeAudio(silence time.Duration) {
 		return
 	}
 	replayAge := r.hedgeWindow.Open(r.now, silence)
-	r.replayCopies(replayAge)
+	r.replayCopies(replayAge, silence+hedge.UrgentMargin)
 	for _, p := range r.peers {
 		// Such a client would play a margin twice.
 		if p.entry.UsesAudioCopies && replayAge > 0 {
-			p.replayDownlinks(func(*uplink) time.Duration { return min(replayAge, silence) })
+			p.replayDownlinks(func(*uplink) time.Duration { return min(replayAge, silence) }, hedge.MaxReplayAge)
 		}
 	}
 }
@@ -42,12 +42,12 @@ func (r *router) hedgeAfterActivation() {
 	}
 	switch r.hedgedActivation = r.activation; {
 	case r.activation.Number != 0:
-		r.replayCopies(hedge.MaxReplayAge)
+		r.replayCopies(hedge.MaxReplayAge, hedge.MaxReplayAge)
 		if r.hedgeWindow.IsOpen(r.now) {
 			r.hedgeWindow.Open(r.now, 0) // The clients that play copies need them until the originals arrive.
 		}
 	case r.isActivated():
-		r.replayCopies(hedge.ReplayMargin)
+		r.replayCopies(hedge.ReplayMargin, hedge.MaxReplayAge)
 	default:
 		r.hedgeWindow.Close(r.now)
 	}
@@ -60,7 +60,7 @@ func (p *peer) receiveSilenceReport(silence time.Duration) {
 		return
 	}
 	// The silence began at the other replica one round trip earlier than the report suggests.
-	p.replayCopies(p.hedgeWindow.Open(r.now, silence+p.session.RoundTripTime))
+	p.replayCopies(p.hedgeWindow.Open(r.now, silence+p.session.RoundTripTime), hedge.MaxReplayAge)
 	r.hasSilenceReports = true
 }
 
@@ -112,39 +112,39 @@ func (r *router) closeSilenceReports() {
 	r.hasSilenceReports = false
 }
 
-func (r *router) replayCopies(maxAge time.Duration) {
+func (r *router) replayCopies(maxAge, urgentAge time.Duration) {
 	for _, p := range r.peers {
-		p.replayCopies(maxAge)
+		p.replayCopies(maxAge, urgentAge)
 	}
 }
 
 // replayCopies sends the copies that p merges, from the age maxAge on. It adds a round trip, because the owner may not
-// have finished the repair of a loss on either link.
-func (p *peer) replayCopies(maxAge time.Duration) {
+// have finished the repair of a loss on either link. Copies that are older than urgentAge may be left to NACKs.
+func (p *peer) replayCopies(maxAge, urgentAge time.Duration) {
 	if maxAge > 0 && p.session.UsesPacketIDs {
 		p.replayDownlinks(func(u *uplink) time.Duration {
 			return min(maxAge+max(p.session.RoundTripTime, u.peer.session.RoundTripTime), hedge.MaxReplayAge)
-		})
+		}, urgentAge)
 	}
 }
 
 // replayDownlinks sends the copies that are younger than the result of getMaxAge, and that p has not been sent.
-func (p *peer) replayDownlinks(getMaxAge func(*uplink) time.Duration) {
+func (p *peer) replayDownlinks(getMaxAge func(*uplink) time.Duration, urgentAge time.Duration) {
 	for _, d := range p.downlinks {
 		if u := d.track.source; u != nil && u.newestCopyID.IsCopy() && d.canSend() && p.isHedged(u.newestCopyID) {
-			d.replayCopies(getMaxAge(u))
+			d.replayCopies(getMaxAge(u), urgentAge)
 		}
 	}
 }
 
-func (d *downlink) replayCopies(maxAge time.Duration) {
+func (d *downlink) replayCopies(maxAge, urgentAge time.Duration) {
 	now, u := d.peer.router.now, d.track.source
 	endIndex, nextIndex := u.NextIndex(), d.GetNextSourceIndex()
 	firstIndex := u.findFirstRecentIndex(max(nextIndex+maxReplayCount, endIndex)-maxReplayCount, maxAge)
 	if firstIndex > nextIndex {
 		d.Restart(firstIndex) // A gap would make the subscriber ask for the copies that were withheld.
 	}
-	for index := firstIndex; index < endIndex; index++ {
+	for index := d.offerCopies(firstIndex, u.findFirstRecentIndex(firstIndex, urgentAge)); index < endIndex; index++ {
 		if source, found := u.cache.Find(now, index); found {
 			if packet, ok := d.Rewrite(now, source); ok {
 				d.peer.engine.incrementCounter(hedgedPackets)
@@ -152,6 +152,20 @@ func (d *downlink) replayCopies(maxAge time.Duration) {
 			}
 		}
 	}
+}
+
+// offerCopies gives the copies from firstIndex up to endIndex sequence numbers without sending them, and returns the first index
+// that must be sent. The subscriber takes them for the lost start of the stream, and asks for the few that it has not merged.
+// It would take a later gap for an outage, so only a stream that has sent nothing offers copies.
+func (d *downlink) offerCopies(firstIndex, endIndex uint64) (nextIndex uint64) {
+	now, u := d.peer.router.now, d.track.source
+	endIndex = min(endIndex, firstIndex+hedge.MaxOfferedCount, u.NextIndex()-1)
+	first, found := u.cache.Find(now, firstIndex)
+	if lastIndex, sentAt, _ := d.GetLastPacket(); endIndex <= firstIndex || !found || lastIndex != 0 || !sentAt.IsZero() {
+		return firstIndex
+	}
+	d.Rewrite(now, first)
+	return endIndex
 }
 
 // findFirstRecentIndex returns the lowest index from minIndex on whose packet is younger than maxAge, or else the next index.

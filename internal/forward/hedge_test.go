@@ -3,7 +3,9 @@ package forward
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -109,6 +111,15 @@ func (r *standbyRoom) requestAllPackets(participantIndex int) {
 	r.sendRTCP(participantIndex, &rtcp.TransportLayerNack{MediaSSRC: r.stream.SSRC, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers)})
 }
 
+// requestLostStart asks for the sequence numbers below the lowest that the participant has received.
+func (r *standbyRoom) requestLostStart(participantIndex int) {
+	var sequenceNumbers []uint16
+	for sequenceNumber := range slices.Min(slices.Collect(maps.Keys(r.datagrams[participantIndex]))) {
+		sequenceNumbers = append(sequenceNumbers, sequenceNumber)
+	}
+	r.sendRTCP(participantIndex, &rtcp.TransportLayerNack{MediaSSRC: r.stream.SSRC, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers)})
+}
+
 func (r *standbyRoom) reportOwnerSilence(silence time.Duration) {
 	r.runBatch(func() { r.router.hedgeAudio(silence) })
 }
@@ -170,7 +181,10 @@ func TestStandbyForwardsCopiesOnlyWhileTheOwnerIsLate(t *testing.T) {
 	r := newStandbyRoom(t)
 	require.Empty(t, r.numbers[listenerIndex])
 	r.reportOwnerSilence(40 * time.Millisecond)
-	require.Equal(t, listNumbers(43, 49), r.numbers[listenerIndex], "the silence and the margin are 140 ms")
+	require.Equal(t, listNumbers(46, 49), r.numbers[listenerIndex], "the silence and the urgent margin are 80 ms")
+	r.requestLostStart(listenerIndex)
+	r.requestLostStart(secondListenerIndex)
+	require.Equal(t, listNumbers(46, 49, 43, 45), r.numbers[listenerIndex], "the silence and the margin are 140 ms")
 	r.sendCopies(3)
 	r.reportOwnerSilence(0)
 	r.sendCopies(47)
@@ -178,10 +192,10 @@ func TestStandbyForwardsCopiesOnlyWhileTheOwnerIsLate(t *testing.T) {
 	r.sendCopies(50)
 
 	lastNumber := 99 + int(hedge.WindowDuration/audioInterval)
-	require.Equal(t, listNumbers(43, 52, 93, lastNumber), r.numbers[listenerIndex])
+	require.Equal(t, listNumbers(46, 49, 43, 45, 50, 52, 93, lastNumber), r.numbers[listenerIndex])
 	require.Contains(t, r.datagrams[listenerIndex], uint16(len(r.numbers[listenerIndex])-1), "the sequence numbers have no gap")
 	require.Empty(t, r.numbers[releasedListenerIndex])
-	require.EqualValues(t, 2*len(r.numbers[listenerIndex]), r.engine.Stats().HedgedPackets)
+	require.EqualValues(t, 2*len(r.numbers[listenerIndex]), r.engine.Stats().HedgedPackets+r.engine.Stats().Retransmissions)
 }
 
 func TestSilenceReportHedgesOnlyItsSender(t *testing.T) {
@@ -235,7 +249,27 @@ func TestActivationAfterAKnownSilenceReplaysOnlyThat(t *testing.T) {
 	r := newStandbyRoom(t)
 	r.activation = table.Activation{Epoch: 1, Number: 1}
 	r.reportOwnerSilence(40 * time.Millisecond)
-	require.Equal(t, listNumbers(43, 49), r.numbers[listenerIndex])
+	r.sendOriginals(5)
+	r.requestLostStart(listenerIndex)
+	require.Equal(t, listNumbers(46, 54, 43, 45), r.numbers[listenerIndex])
+}
+
+func TestOfferedCopiesAreWithdrawnByAMute(t *testing.T) {
+	r := newStandbyRoom(t)
+	r.reportOwnerSilence(40 * time.Millisecond)
+	r.setMuted(true)
+	r.setMuted(false)
+	r.sendCopies(1)
+	r.requestLostStart(listenerIndex)
+	require.Equal(t, listNumbers(46, 50), r.numbers[listenerIndex])
+}
+
+func TestNewestCopyIsSentAlthoughItIsOld(t *testing.T) {
+	r := newStandbyRoom(t)
+	r.now = r.now.Add(90 * time.Millisecond)
+	r.reportOwnerSilence(40 * time.Millisecond)
+	r.requestLostStart(listenerIndex)
+	require.Equal(t, []int{49, 47, 48}, r.numbers[listenerIndex])
 }
 
 // newBrowserStandbyRoom has a speaker and a releasedListenerIndex that are browsers with hedged audio.

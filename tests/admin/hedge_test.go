@@ -265,8 +265,7 @@ func TestHedgedAudioRespectsRestrictions(t *testing.T) {
 		r.mutex.Lock()
 		for writtenAt, deliveries := range r.deliveries[student.microphone.ID()] {
 			assert.Len(t, deliveries, 1, "round %d: deliveries of the packet written at %v", round, writtenAt)
-			isKnownIssue := kind == "unsubscribe" && deliveries[0].ArrivedAt > liftedAt
-			assert.False(t, confirmedAt < writtenAt && writtenAt < liftedAt && !isKnownIssue,
+			assert.False(t, confirmedAt < writtenAt && writtenAt < liftedAt,
 				"round %d: the packet written at %v was delivered despite the %s from %v to %v: %v", round, writtenAt, kind, confirmedAt, liftedAt, deliveries)
 		}
 		r.mutex.Unlock()
@@ -279,10 +278,10 @@ func TestHedgedAudioRespectsRestrictions(t *testing.T) {
 
 // The standby wakes with the old subscription, the copies and the silence reports. The student is silent meanwhile, because
 // the SDK drops the backlog after any newer packet.
-func TestKnownIssueStalledReplicaDeliversAudioFromBeforeAResubscription(t *testing.T) {
+func TestStalledReplicaDeliversNoAudioFromBeforeAResubscription(t *testing.T) {
 	r := startHedgeRun(t)
 	student := r.joinSpeaker("student", client.Config{})
-	waitUntil(t, "audio from the time without a subscription arrives", func() bool {
+	for range 3 {
 		r.waitForAudioFrom(student, 100)
 		var pausedNodes []*localcluster.Node
 		for _, node := range r.Nodes {
@@ -292,7 +291,6 @@ func TestKnownIssueStalledReplicaDeliversAudioFromBeforeAResubscription(t *testi
 			}
 		}
 		r.gates.ToPeers.Block() // The feed must not overtake the backlog.
-		defer r.gates.ToPeers.Unblock()
 		subscribe := r.applyRestriction("unsubscribe", "student", student)
 		confirmedAt := r.readClock()
 		time.Sleep(300 * time.Millisecond)
@@ -305,13 +303,11 @@ func TestKnownIssueStalledReplicaDeliversAudioFromBeforeAResubscription(t *testi
 		time.Sleep(300 * time.Millisecond)
 		student.isSilent.Store(false)
 		r.waitForAudioFrom(student, 30)
+		r.gates.ToPeers.Unblock()
 		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		for writtenAt := range r.deliveries[student.microphone.ID()] {
-			if confirmedAt < writtenAt && writtenAt < liftedAt {
-				return true
-			}
+		for writtenAt, deliveries := range r.deliveries[student.microphone.ID()] {
+			assert.False(t, confirmedAt < writtenAt && writtenAt < liftedAt, "the packet written at %v was delivered: %v", writtenAt, deliveries)
 		}
-		return false
-	})
+		r.mutex.Unlock()
+	}
 }

@@ -7,8 +7,10 @@ import (
 	"github.com/pion/rtp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/hedge"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
 const packetInterval = 20 * time.Millisecond
@@ -104,4 +106,21 @@ func TestSilenceIsReportedWhileTheStandbyFillsIt(t *testing.T) {
 	require.Equal(t, []int{1100, 2400, 14}, []int{times[0], times[len(times)-1], len(times)})
 	require.Equal(t, 1160, listReportTimes(100*time.Millisecond, 0)[0], "long packets")
 	require.Empty(t, listReportTimes(400*time.Millisecond, 0), "discontinuous transmission")
+}
+
+func TestReceiverAsksOnlyForTheOfferedCopiesThatTheMergerLacks(t *testing.T) {
+	var merger hedge.Merger
+	for _, number := range []uint64{100, 101, 103, 104} {
+		merger.MergePacket(rtpstream.NewPacketID(number), &rtp.Header{}, false)
+	}
+	// The standby's sequence number 0 is the packet 100.
+	now, receiver := time.Now(), rtpstream.NewReceiver(table.Stream{Codec: codec.Opus})
+	receiver.Receive(now, rtpstream.Packet{Index: 6, RandomAccess: true})
+	receiver.CancelRepairs(merger.ListNeedlessPackets(rtpstream.NewPacketID(106)))
+	for _, index := range []uint64{2, 5} {
+		require.True(t, receiver.IsRepairing())
+		receiver.Receive(now, rtpstream.Packet{Index: index, RandomAccess: true})
+	}
+	require.False(t, receiver.IsRepairing())
+	require.True(t, merger.MergePacket(rtpstream.NewPacketID(102), &rtp.Header{}, false))
 }

@@ -33,11 +33,25 @@ func (m *Merger) MergePacket(id rtpstream.PacketID, header *rtp.Header, followsP
 	switch {
 	case nextIndex == 0:
 		m.ssrc, m.sequenceOffset = header.SSRC, header.SequenceNumber-uint16(index)
+		if followsPause {
+			m.firstIndex = index
+		}
 	case index > nextIndex && (followsPause || index-nextIndex > maxVisibleGap):
 		m.firstIndex, m.sequenceOffset = index, m.sequenceOffset-uint16(index-nextIndex)
 	}
 	header.SSRC, header.SequenceNumber = m.ssrc, uint16(index)+m.sequenceOffset
 	return true
+}
+
+// ListNeedlessPackets returns a mask whose bit n is set if MergePacket would refuse the packet that precedes id by n.
+func (m *Merger) ListNeedlessPackets(id rtpstream.PacketID) (mask uint64) {
+	window, lastIndex := m.window, m.extendNumber(id.GetNumber())
+	for distance := range uint64(64) {
+		if index := lastIndex - distance; index < m.firstIndex || !window.Accept(index) {
+			mask |= 1 << distance
+		}
+	}
+	return mask
 }
 
 // extendNumber returns the index with this number that is nearest to the next one. No index is below half the modulus.

@@ -11,6 +11,11 @@ const (
 	// ReplayMargin is how much earlier than its last sign of life the owner may have stopped delivering. It covers
 	// the owner's batch interval, and the difference between the delays of a publisher's two links.
 	ReplayMargin = 100 * time.Millisecond
+	// UrgentMargin is the part of ReplayMargin that a subscriber usually lacks. It covers the jitter of a link.
+	UrgentMargin = 40 * time.Millisecond
+	// MaxOfferedCount bounds the older copies of a replay that are sent only on request. It is half of the lost start that an
+	// rtpstream.Receiver repairs.
+	MaxOfferedCount = 16
 	// MaxReplayAge is the age from which a copy is no longer forwarded. It covers a takeover of one second without a Window.
 	MaxReplayAge = 1200 * time.Millisecond
 

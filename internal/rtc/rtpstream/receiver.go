@@ -210,6 +210,11 @@ func (r *Receiver) recordRepair(index uint64) {
 	}
 }
 
+// CancelRepairs stops asking for the packet that precedes the newest one by n, for each bit n of mask.
+func (r *Receiver) CancelRepairs(mask uint64) {
+	r.missing = slices.DeleteFunc(r.missing, func(m missingPacket) bool { return mask>>(r.nextIndex-1-m.index)&1 != 0 })
+}
+
 // recordStart handles the absence of any packets before first.
 func (r *Receiver) recordStart(now time.Time, first Packet) {
 	if first.Index <= maxInitialLoss {

@@ -30,6 +30,15 @@ func (c *Conn) usesPacketIDs() bool {
 	return c.session.UsesPacketIDs
 }
 
+// CancelRepairs is rtpstream.Receiver.CancelRepairs for the stream with ssrc, if its newest packet has sequenceNumber.
+func (c *Conn) CancelRepairs(ssrc uint32, sequenceNumber uint16, mask uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if inbound := c.receivers[ssrc]; inbound != nil && uint16(inbound.NextIndex()-1) == sequenceNumber {
+		inbound.CancelRepairs(mask)
+	}
+}
+
 // HasBacklog reports whether a received datagram waits in the socket, or is being handled.
 func (c *Conn) HasBacklog() bool {
 	c.mutex.Lock()
