@@ -73,7 +73,7 @@ The client's feedback appears nowhere in this, so a client cannot cause a reuse.
 **The receiver accepts one content per number,** if its feedback is true and the publisher gives each of its own numbers one content.
 - G obeys the pins of both checkpoints that S may hold, so the second table gives each number to one replica, or to one mapping.
 - The winner may use more numbers only after a report that the receiver has accepted one of its packets. All of the loser's indexes are then at least 18 units lower, where they fail authentication. So the numbers above the report's highest are unused, and stay so.
-- The winner grants a stream again only after a report in which its own packet is the receiver's newest. The next standby therefore inherits no reservation and no pending advance packet.
+- The winner grants a stream again only after a report in which its own packet is the receiver's newest, and within 4 units of its next number. The next standby therefore inherits no reservation and no pending advance packet.
 
 Both replicas may deliver the same packet, under different indexes. A receiver must drop duplicates by number.
 
@@ -130,5 +130,7 @@ Each of these broken designs is applied to the state machines in a test, which r
 **The first random schedules were too weak.** They passed, but missed the heartbeat design in 1,000 seeds: most runs soon lost the remainder, and two senders rarely chose the same number.
 They now prefer the newest grant's replicas, partition the two, and resend the receiver's newest numbers after a takeover. Of 29 mutations of the state machines, such as a range that is one packet longer, they then detect 27.
 The other two are safe: a longer pin, and a report of a higher replica's packet, which only ends the advance packets of a replica that the receiver rejects anyway.
+
+**One of 300,000 seeds found a real stall.** G had sent 8 units that the receiver rejected during S's turn, won the remainder, and had one old packet confirmed. Its next grant's base was then out of the receiver's reach. A confirmation must now be near the next number.
 
 The simulator has no ICE, SDP or mutes, and treats a report as atomic. In a browser a report must be joined from transport-wide feedback and a later receiver report.

@@ -174,3 +174,17 @@ func TestSSRCsEndInsteadOfWrapping(t *testing.T) {
 	}
 	require.ErrorIs(t, holder.OpenGrant(Token{}, 1), ErrExhausted)
 }
+
+// A grantor does not notice that the receiver rejects its packets, so its next number can be out of the receiver's reach.
+func TestReportOfAnOldPacketDoesNotMakeAStreamGrantable(t *testing.T) {
+	c := newCall(t)
+	c.openGrant(0, 1)
+	c.deliverMessages()
+	require.NoError(t, c.activateStandby(1))
+	c.sendPackets(1, 1)
+	_, isAllowed := c.getStream(0).AssignIndex(16_400, audioMapping)
+	require.True(t, isAllowed)
+	c.takeRoom(0)
+	c.openGrant(0, 1)
+	require.Empty(t, c.messages[0].update.Checkpoints)
+}

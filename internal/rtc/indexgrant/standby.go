@@ -38,10 +38,12 @@ func (s *Standby[M]) ReceiveUpdate(update Update[M]) (acknowledgement Acknowledg
 	return Acknowledgement{s.grant, s.sequence}, s.sequence > 0
 }
 
-// FindCheckpoint returns what s holds of the stream with ssrc.
-func (s *Standby[M]) FindCheckpoint(ssrc uint32) (checkpoint Checkpoint[M], found bool) {
-	checkpoint, found = s.checkpoints[ssrc]
-	return checkpoint, found
+// FindPin returns the mapping with which the standby may send number on the stream with ssrc, or the zero M.
+func (s *Standby[M]) FindPin(ssrc uint32, number uint64) (mapping M) {
+	if checkpoint := s.checkpoints[ssrc]; number >= checkpoint.FirstPinnedNumber && number < checkpoint.Base+s.layout.pinEnd {
+		return checkpoint.Pin
+	}
+	return mapping
 }
 
 // Activate ends s and returns its ranges. It returns nil, and changes nothing, if s has no grant or has ended.

@@ -121,7 +121,8 @@ func (s *Stream[M]) ReceiveReport(report Report) {
 		r := &s.reservations[i]
 		r.endNumber = max(r.firstNumber, min(r.endNumber, report.HighestNumber+1))
 	}
-	if report.AcceptedIndex == report.HighestNumber+s.rolloverOffset {
+	// The next base is nextNumber, which includes the packets that the receiver rejected during the other replica's turn.
+	if report.AcceptedIndex == report.HighestNumber+s.rolloverOffset && s.nextNumber <= report.HighestNumber+s.layout.pinEnd {
 		s.discardReservations()
 	}
 }
