@@ -15,23 +15,53 @@ const subscriptionChangeShare = 0.25
 // makeRandomChanges makes changes at the plan's Poisson rate until ctx ends.
 func (p *Participant) makeRandomChanges(ctx context.Context) {
 	random := p.newRandom("changes")
-	for {
+	drawInterval := func() time.Duration {
 		// The limit keeps the interval finite at a rate of 0.
 		minutes := min(random.ExpFloat64()/p.Plan.ChangesPerMinute, 2*scenario.MaxDuration.Minutes())
+		return time.Duration(minutes * float64(time.Minute))
+	}
+	// undo is nil while no change waits to be undone.
+	var undo <-chan time.Time
+	for change := time.After(drawInterval()); ; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(time.Duration(minutes * float64(time.Minute))):
-		}
-		if random.Float64() < subscriptionChangeShare {
-			p.runIfJoined(func() {
-				p.updateSubscriptions()
-				p.requestSubscriptions(p.subscriptions.toggleRandomTrack())
-			})
-		} else {
-			p.ChangeTracks(1)
+		case <-undo:
+			undo = nil
+			p.runIfJoined(p.undoChanges)
+		case <-change:
+			p.makeChange(random.Float64() < subscriptionChangeShare)
+			if change = time.After(drawInterval()); undo == nil && p.Plan.Group.UndoChangesAfter > 0 {
+				undo = time.After(p.Plan.Group.UndoChangesAfter)
+			}
 		}
 	}
+}
+
+func (p *Participant) makeChange(isSubscriptionChange bool) {
+	if !isSubscriptionChange {
+		p.ChangeTracks(1)
+		return
+	}
+	p.runIfJoined(func() {
+		p.updateSubscriptions()
+		p.requestSubscriptions(p.subscriptions.toggleRandomTrack())
+	})
+}
+
+// undoChanges returns to the planned tracks, mutes and subscriptions.
+func (p *Participant) undoChanges() {
+	for _, kind := range p.Plan.Kinds {
+		if published := p.publications[kind]; published == nil {
+			p.changeTrack(kind)
+		} else if published.isMuted != p.isInitiallyMuted(kind) {
+			p.toggleMute(published)
+		}
+	}
+	for _, track := range p.subscriptions.tracks {
+		track.isDeclined = false
+	}
+	p.updateSubscriptions()
 }
 
 // ChangeTracks makes count publish, unpublish, mute and unmute calls without waiting between them.
@@ -72,11 +102,15 @@ func (p *Participant) changeTrack(kind protocol.TrackKind) {
 		p.watchCall(session.SetMuted(published.track.ID(), false))
 		p.watchCall(session.SetMuted(published.track.ID(), true))
 	default:
-		published.stop()
-		published.isMuted = !published.isMuted
-		p.watchCall(session.SetMuted(published.track.ID(), published.isMuted))
-		published.startUnlessMuted()
+		p.toggleMute(published)
 	}
+}
+
+func (p *Participant) toggleMute(published *publication) {
+	published.stop()
+	published.isMuted = !published.isMuted
+	p.watchCall(p.session.Load().SetMuted(published.track.ID(), published.isMuted))
+	published.startUnlessMuted()
 }
 
 // maintainSubscriptions keeps the subscriptions at their cap, and the pinned camera in the preferences, until done is closed.

@@ -26,7 +26,7 @@ type publication struct {
 
 // addPublication creates a track in its initial mute state. It sends nothing until it is started.
 func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
-	published := &publication{isMuted: p.Plan.IsSilent || kind == protocol.KindAudio && p.Plan.IsAudioMuted}
+	published := &publication{isMuted: p.isInitiallyMuted(kind)}
 	rate := p.Plan.Group.Media.GetRate(kind)
 	track := client.NewLocalTrack(client.TrackConfig{
 		Kind: kind, Muted: published.isMuted, LayerCount: rate.LayerCount,
@@ -53,6 +53,10 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 	})
 	p.publications[kind] = published
 	return published
+}
+
+func (p *Participant) isInitiallyMuted(kind protocol.TrackKind) bool {
+	return p.Plan.IsSilent || kind == protocol.KindAudio && p.Plan.IsAudioMuted
 }
 
 func selectEncoder(media scenario.Media, kind protocol.TrackKind, rate scenario.Rate) (encoder synthetic.Encoder) {

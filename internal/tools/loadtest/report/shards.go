@@ -1,11 +1,13 @@
 package report
 
 import (
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -124,10 +126,27 @@ func poolShards(paths []string, shards []Report) Report {
 			merged.FaultsInjected, merged.FaultsByAction = shard.FaultsInjected, shard.FaultsByAction
 		}
 	}
-	merged.Violations = limitViolations(merged.Violations, maxMergedViolations)
+	merged.Violations = limitViolations(interleaveViolations(shards), maxMergedViolations)
 	merged.Warnings = groupWarnings(shards)
 	merged.Merge = summarizeMerge(paths, shards)
 	return merged
+}
+
+// interleaveViolations orders the violations by check. Within one, each shard's first precedes any second.
+func interleaveViolations(shards []Report) (violations []checker.Violation) {
+	for rank := range maxShardViolations {
+		for index := range shards {
+			countsByCheck := map[int]int{}
+			for _, violation := range shards[index].Violations {
+				if countsByCheck[violation.Check]++; countsByCheck[violation.Check] == rank+1 {
+					violation.Detail = shards[index].prefixLabel(violation.Detail)
+					violations = append(violations, violation)
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(violations, func(a, b checker.Violation) int { return cmp.Compare(a.Check, b.Check) })
+	return violations
 }
 
 // groupWarnings returns one line for the warnings that start with the same words, with the first as an example.

@@ -101,3 +101,19 @@ func TestFrequentViolationsDoNotDisplaceRareOnes(t *testing.T) {
 	rare.Detail = path + ": offer lost"
 	assert.Equal(t, []checker.Violation{rare}, merged.Violations[maxShardViolations:])
 }
+
+func TestMergedViolationsComeFromManyGenerators(t *testing.T) {
+	var paths []string
+	for index := range maxMergedViolations {
+		result := checker.Result{Violations: slices.Repeat([]checker.Violation{{Check: 8}}, maxShardViolations)}
+		shard := Report{Verdict: NewVerdict(&history.Run{}, &result)}
+		paths = append(paths, filepath.Join(t.TempDir(), "samples"))
+		require.NoError(t, shard.WriteSamples(paths[index]))
+	}
+	merged, err := MergeShards(paths, 0)
+	require.NoError(t, err)
+	require.Len(t, merged.Violations, len(paths))
+	for index, violation := range merged.Violations {
+		assert.Equal(t, paths[index]+": ", violation.Detail)
+	}
+}

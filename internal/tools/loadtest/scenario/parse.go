@@ -191,6 +191,7 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("changes_per_minute", func(v value) { g.ChangesPerMinute = v.parseNumber(0, maxChangesPerMinute) }),
 		optional("messages", g.Messages.parse),
 		optional("change_skew", func(v value) { g.ChangeSkew = v.parseNumber(0, maxChangeSkew) }),
+		optional("undo_changes_after", func(v value) { g.UndoChangesAfter = v.parseDuration(time.Millisecond, MaxDuration) }),
 		optional("media", g.Media.parse),
 		optional("network", g.Network.parse),
 		optional("networks", g.parseNetworks),

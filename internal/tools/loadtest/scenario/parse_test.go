@@ -31,7 +31,7 @@ func TestParseReadsEveryKeyAndAppliesDefaults(t *testing.T) {
 		Groups: []Group{{
 			Name: "seminar", RoomCount: 10, MinSize: 3, MaxSize: 8, StartAt: new(5 * second), JoinOver: 4 * second,
 			EndAt: new(25 * second), Publish: Publish{1, 0.8, 0.1}, MutedAudio: 0.7, VideoSubscriptions: 9,
-			ChangesPerMinute: 2, ChangeSkew: 1.1, Media: seminarMedia,
+			ChangesPerMinute: 2, ChangeSkew: 1.1, UndoChangesAfter: 3 * time.Second, Media: seminarMedia,
 			Network: Network{RTT: 80 * time.Millisecond, Jitter: 20 * time.Millisecond, Loss: 0.01, DownKbps: 2000},
 		}, {
 			Name: "pair", RoomCount: 1, MinSize: 2, MaxSize: 2, Node: AnyNode, JoinOver: 2 * second,
@@ -89,7 +89,7 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{"duration: 30s", "duration: 30", `line 3: duration: got "30", expected a duration`},
 		{"duration: 30s", "duration: 25h", `duration: got "25h"`},
 		{"nodes: 4", "nodes: 2.5", `line 4: cluster.nodes: got "2.5", expected an integer from 1 to 100`},
-		{"store_members: 5", "store_members: 1", "line 32: events[5]: wipe needs a quorum"},
+		{"store_members: 5", "store_members: 1", "line 33: events[5]: wipe needs a quorum"},
 		{"kbps: 24", "kbps: 500", "has packets of 2500 bytes"},
 		{"count: 10", "count: 20000", "have 160000 participants, the limit is 100000"},
 		{"max: 8", "max: 2", `line 12: rooms[0].size.max: got "2", expected an integer from 3 to 99`},
@@ -101,7 +101,7 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{"standby: false", "standby:", `standby: got "", expected true or false`},
 		{"name: pair", "name: seminar", `name "seminar" is used by an earlier group`},
 		{"size: 2}", "size: [2]}", "rooms[1].size: got a list of 1 items"},
-		{"at: 1s", "at: 31s", `line 27: events[0].at: got "31s"`},
+		{"at: 1s", "at: 31s", `line 28: events[0].at: got "31s"`},
 		{"kill_node", "kill", `events[0].action: got "kill", expected one of kill_node`},
 		{"node: 3", "node: 4", `events[1].node: got "4", expected busiest or an index from 0 to 3`},
 		{"node: 3", "node: 3, for: 1s", "events[1].for: unknown key"},

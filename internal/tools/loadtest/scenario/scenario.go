@@ -122,9 +122,11 @@ type Group struct {
 	ChangesPerMinute float64
 	// ChangeSkew is the Zipf exponent of the change rate across the group's rooms.
 	ChangeSkew float64
-	Messages   Messages
-	Media      Media
-	Network    Network
+	// UndoChangesAfter, unless it is 0, is the time from a random change until the participant returns to its planned state.
+	UndoChangesAfter time.Duration
+	Messages         Messages
+	Media            Media
+	Network          Network
 	// Networks, unless it is empty, replaces Network. The participants of a room take its elements in turn.
 	Networks []Network
 	// Standby asks for a warm standby connection.

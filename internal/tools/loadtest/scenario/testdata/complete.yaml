@@ -19,6 +19,7 @@ rooms:
     video_subscriptions: 9
     changes_per_minute: 2
     change_skew: 1.1
+    undo_changes_after: 3s
     media: {video: {kbps: 150}}
     network: {rtt: 80ms, jitter: 20ms, loss: 0.01, down_kbps: 2000}
     standby: false
