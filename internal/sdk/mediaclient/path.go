@@ -221,7 +221,8 @@ func (c *Conn) receiveSTUN(datagram []byte) {
 	for _, closeSocket := range p.closeReplaced {
 		time.AfterFunc(replacedSocketLifetime, closeSocket)
 	}
-	p.closeReplaced, p.silence.probeAt = nil, time.Time{}
+	p.closeReplaced = nil
+	p.silence.recordResponse()
 	c.session.UsesPacketIDs = c.session.UsesPacketIDs || p.checker.ServerUsesPacketIDs()
 	c.detectFilteredUDP(now, roundTripTime)
 	if p.extension = 0; c.isIdle() {

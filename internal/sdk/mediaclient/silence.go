@@ -13,6 +13,9 @@ const (
 	// The time between two probes grows to the silence divided by silenceProbeBackoff.
 	silenceProbeBackoff = 8
 	silenceProbeTimeout = 3 * maxCheckTimeout
+	// minMissCount is how many missed arrivals justify a probe. An unanswered check is one, and so is the end of RTP. After a
+	// single one, a probe would race the repeated check, so that every second lost check of an idle transport would move it.
+	minMissCount = 2
 )
 
 // silenceDetector finds a change of network that nobody has reported: the socket is silent, but a new one is
@@ -21,8 +24,9 @@ const (
 type silenceDetector struct {
 	// rtpReceivedAt is zero once a check has followed the last RTP packet.
 	rtpReceivedAt time.Time
-	// probeAt is zero while no check is unanswered.
-	probeAt time.Time
+	// missCount counts since the last answered check. probeAt is zero while that is below minMissCount.
+	missCount int
+	probeAt   time.Time
 }
 
 // The callers of the following methods hold the mutex.
@@ -34,11 +38,20 @@ func (c *Conn) recordRTPArrival(now time.Time) {
 	c.path.silence.rtpReceivedAt = now
 }
 
-// recordCheck makes a probe due when the check's response is overdue.
+// recordCheck may make a probe due when the check's response is overdue.
 func (d *silenceDetector) recordCheck(now time.Time, roundTripTime time.Duration) {
-	if d.probeAt.IsZero() {
+	if d.missCount++; d.probeAt.IsZero() && d.missCount >= minMissCount {
 		d.probeAt = now.Add(roundTripTime + checkTimeoutMargin)
 	}
+}
+
+func (d *silenceDetector) recordResponse() {
+	d.missCount, d.probeAt = 0, time.Time{}
+}
+
+func (d *silenceDetector) recordEndOfRTP() {
+	d.rtpReceivedAt = time.Time{}
+	d.missCount++
 }
 
 // detectSilence starts the check and the probe that are due, and returns the time until it must run again.
@@ -49,7 +62,7 @@ func (c *Conn) detectSilence(ctx context.Context, now time.Time) (timeout time.D
 		if remaining := rtpSilenceTimeout - now.Sub(d.rtpReceivedAt); remaining > 0 {
 			return remaining
 		}
-		d.rtpReceivedAt = time.Time{}
+		d.recordEndOfRTP()
 		c.sendCheck(now)
 	}
 	if d.probeAt.IsZero() || !c.session.HasKeys() || c.state == Failed {
