@@ -6,8 +6,8 @@ import (
 
 	"github.com/pion/rtcp"
 
-	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 const (
@@ -142,8 +142,20 @@ func (c *Conn) appendFeedback(packets []rtcp.Packet, now time.Time) []rtcp.Packe
 	for _, inbound := range c.receivers {
 		if inbound.SuspendRequestIfIdle(now); inbound.NeedsFeedback() {
 			packets = c.session.AppendFeedback(packets, now, inbound)
-			c.feedbackAt = now.Add(rtpstream.FeedbackInterval)
+			c.scheduleFeedback(now, inbound)
 		}
 	}
 	return packets
+}
+
+// scheduleFeedback follows AppendFeedback for inbound, and reports whether it has advanced feedbackAt.
+func (c *Conn) scheduleFeedback(now time.Time, inbound *transport.Inbound) (isAdvanced bool) {
+	if !inbound.NeedsFeedback() {
+		return false
+	}
+	next := inbound.FindNextFeedbackTime(now)
+	if isAdvanced = c.feedbackAt.IsZero() || next.Before(c.feedbackAt); isAdvanced {
+		c.feedbackAt = next
+	}
+	return isAdvanced
 }
