@@ -851,9 +851,10 @@ var Peer = class {
       const { mid, receiver } = transceiver;
       const trackId = mid === null ? void 0 : tracks[mid];
       if (trackId) this.#receivers.set(trackId, receiver);
-      if (trackId && !this.#restrictedTransceivers.has(transceiver)) {
+      const section = sections.get(mid ?? "") ?? "";
+      if (/^a=send(only|recv)/m.test(section) && !this.#restrictedTransceivers.has(transceiver)) {
         this.#restrictedTransceivers.add(transceiver);
-        restrictCodecs(transceiver, readCodec(sections.get(mid ?? "") ?? ""), false);
+        restrictCodecs(transceiver, readCodec(section), false);
       }
       recordOfferedSsrc(receiver, Number(ssrcs.get(mid)));
     }
