@@ -1,5 +1,6 @@
 // Measures what a student sees and hears of a lesson with 720p video, on emulated links. docs/performance.md has the cases.
 
+import { randomUUID } from "node:crypto";
 import { mkdtemp, rm } from "node:fs/promises";
 import { loadavg, tmpdir } from "node:os";
 import { join } from "node:path";
@@ -115,10 +116,20 @@ async function measureSteadyState(student) {
 }
 
 /** The others subscribe only if they have `otherSizes`. */
-async function measureSmallClass(platform, tutorKinds, sizes, otherSizes) {
+async function joinSmallClass(platform, tutorKinds, sizes, otherSizes) {
   await joinMember(platform, "tutor", { rttMs: 40 }, { kinds: tutorKinds, sizes: otherSizes });
   for (const index of [0, 1, 2]) await joinMember(platform, `classmate-${index}`, { rttMs: 40 }, { sizes: otherSizes });
-  return measureSteadyState(await joinMember(platform, "student", { kbps: 20_000, rttMs: 40 }, { sizes }));
+  return joinMember(platform, "student", { kbps: 20_000, rttMs: 40 }, { sizes });
+}
+
+/** Runs `--classes` classes in which everyone sees everyone, and measures a student of the last. */
+async function measureFullClasses(platform) {
+  let student;
+  for (let index = 0; index < Number(options.classes); index++) {
+    platform.fixture.room = randomUUID();
+    student = await joinSmallClass(platform, ["audio", "video"], CLASS_SIZES, CLASS_SIZES);
+  }
+  return measureSteadyState(student);
 }
 
 /** The page gets no `online` event. */
@@ -147,9 +158,10 @@ async function measureFault(platform, action) {
 
 const COMMON_CASES = {
   "pair-weak": async (platform) => measureSteadyState(await joinPair(platform, { kbps: 1000, rttMs: 40 })),
-  "class-tiles": (platform) => measureSmallClass(platform, ["audio", "video"], { default: TILE }),
-  "class-full": (platform) => measureSmallClass(platform, ["audio", "video"], CLASS_SIZES, CLASS_SIZES),
-  "class-tiles-screen": (platform) => measureSmallClass(platform, ["audio", "video", "screen"], CLASS_SIZES),
+  "class-tiles": async (platform) => measureSteadyState(await joinSmallClass(platform, ["audio", "video"], { default: TILE })),
+  "class-full": measureFullClasses,
+  "class-tiles-screen": async (platform) =>
+    measureSteadyState(await joinSmallClass(platform, ["audio", "video", "screen"], CLASS_SIZES)),
   "class-weak": async (platform) => measureSteadyState(await joinLargeClass(platform, { kbps: 1000, rttMs: 40 })),
   "class-throttle": (platform) => measureSwitch(platform, false),
 };
@@ -169,6 +181,7 @@ const { values: options, positionals } = parseArgs({
   options: {
     runs: { type: "string", default: "3" },
     classmates: { type: "string", default: "23" },
+    classes: { type: "string", default: "1" },
     clip: { type: "string" },
     seconds: { type: "string", default: "45" },
     livekit: { type: "string" },
@@ -176,7 +189,7 @@ const { values: options, positionals } = parseArgs({
     "livekit-port": { type: "string", default: "17880" },
   },
 });
-for (const name of ["runs", "classmates", "seconds", "livekit-port"]) {
+for (const name of ["runs", "classmates", "classes", "seconds", "livekit-port"]) {
   if (!/^[1-9]\d*$/.test(options[name])) throw new RangeError(`--${name} is "${options[name]}", expected a positive integer`);
 }
 if (Boolean(options.livekit) !== Boolean(options["livekit-client"])) {
