@@ -78,7 +78,7 @@ func TestTrackFallsBackOnlyForASubscriberThatLacksItsCodec(t *testing.T) {
 	f.advanceTime(time.Second)
 	require.Equal(t, "VP8/90000", f.joinSubscriber("incapable").readOfferedEncoding())
 	require.Contains(t, listEventTypes(publisher), protocol.EventCodecFallback)
-	f.advanceTime(10 * time.Second)
+	f.advanceTime(20 * time.Second)
 	require.Equal(t, protocol.Track{ID: track.ID, Kind: track.Kind}, f.readStoredCamera(), "a publisher that is away keeps its track")
 }
 
@@ -104,7 +104,9 @@ func TestTrackWhoseOfferHasAnotherCodecIsUnpublished(t *testing.T) {
 	for _, offered := range []codec.Codec{codec.H264, codec.VP8} {
 		f := newFinalizedFixture(t)
 		f.joinPublisher(h264Camera, offered)
-		f.advanceTime(4 * time.Second)
+		f.advanceTime(14 * time.Second)
+		require.Equal(t, h264Camera, f.readStoredCamera())
+		f.advanceTime(2 * time.Second)
 		require.Equal(t, offered == codec.H264, f.readStoredCamera() == h264Camera)
 	}
 }

@@ -14,6 +14,9 @@ import (
 const (
 	// rejectedTrackTimeout is how long a client has to unpublish a rejected track, as the SDKs do, or to negotiate it.
 	rejectedTrackTimeout = protocol.NegotiationTimeout
+	// wrongCodecTimeout replaces it for a track whose offer has another codec than the stored one. After a fallback, a slow
+	// phone may first have to answer large offers, and a collision may take 5 s to settle.
+	wrongCodecTimeout = 15 * time.Second
 	// maxRejectedTracks bounds the memory of a client whose offers name tracks that it has not published.
 	maxRejectedTracks = 2 * protocol.MaxTracksPerParticipant
 )
@@ -23,8 +26,8 @@ const (
 type rejectedTracks []rejectedTrack
 
 type rejectedTrack struct {
-	id         string
-	rejectedAt time.Duration
+	id        string
+	expiresAt time.Duration
 	// hasWrongCodec tells that the offer was answered.
 	hasWrongCodec bool
 }
@@ -35,7 +38,7 @@ func (t *rejectedTracks) recordNegotiation(now time.Duration, negotiator *negoti
 		return
 	}
 	for _, id := range output.Message.Reply.TrackIDs {
-		t.addTrack(rejectedTrack{id: id, rejectedAt: now})
+		t.addTrack(rejectedTrack{id: id, expiresAt: now + rejectedTrackTimeout})
 	}
 	for _, stream := range negotiator.Receiving() {
 		*t = slices.DeleteFunc(*t, func(track rejectedTrack) bool { return track.id == stream.TrackID })
@@ -62,14 +65,17 @@ func (t *rejectedTracks) recordCodecs(now time.Duration, state room.State, s *se
 			return stream.TrackID == track.ID && stream.IsVideo() && track.Kind.IsVideo() && stream.Codec != codec.GetForTrack(track)
 		})
 		if hasWrongCodec {
-			t.addTrack(rejectedTrack{id: track.ID, rejectedAt: now, hasWrongCodec: true})
+			t.addTrack(rejectedTrack{id: track.ID, expiresAt: now + wrongCodecTimeout, hasWrongCodec: true})
 		}
 	}
 }
 
-// unpublishExpired adds an event to batch for each track that identity still publishes after rejectedTrackTimeout.
+// unpublishExpired adds an event to batch for each track that identity still publishes after its timeout.
 func (t *rejectedTracks) unpublishExpired(now time.Duration, batch *room.BatchBuilder, identity string) {
-	for ; len(*t) > 0 && now-(*t)[0].rejectedAt >= rejectedTrackTimeout; *t = (*t)[1:] {
-		batch.EndTrack(identity, (*t)[0].id, protocol.CodeTrackRejected)
-	}
+	*t = slices.DeleteFunc(*t, func(track rejectedTrack) bool {
+		if now >= track.expiresAt {
+			batch.EndTrack(identity, track.id, protocol.CodeTrackRejected)
+		}
+		return now >= track.expiresAt
+	})
 }

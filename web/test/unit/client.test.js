@@ -5,7 +5,7 @@ import { LocalTrack, Session } from "../../dist/src/index.js";
 import { createClient, stepClient } from "../../dist/src/state/client.js";
 import { TraceRunner } from "../support/trace-runner.js";
 
-async function createJoinedRunner() {
+async function createJoinedRunner(capabilities) {
   const runner = new TraceRunner();
   const welcome = {
     identity: "alice",
@@ -13,6 +13,7 @@ async function createJoinedRunner() {
     node: { url: "ws://owner" },
     sequence: 1,
     participants: [{ identity: "alice" }],
+    capabilities,
   };
   for (const step of [{}, { opened: 1 }, { received: 1, message: { epoch: 10, welcome } }]) await runner.runStep(step);
   assert.equal(runner.client.state, "connected");
@@ -55,6 +56,28 @@ test("a track that the server has unpublished is removed, although no reply has 
     effects.filter((effect) => effect.track_removed),
     [{ track_removed: "camera" }],
   );
+});
+
+test("a track is offered with the codec that the owner stores, and again after a fallback", async () => {
+  const track = { id: "camera", kind: "video", codec: "h264", can_fall_back: true };
+  const listOfferedCodecs = (client, input) =>
+    stepClient(client, client.now, [input]).flatMap(({ media }) =>
+      media?.type === "setIntent" ? media.tracks.map(({ codec }) => codec) : [],
+    );
+  const submit = { type: "submit", change: { action: "publish", track } };
+  assert.deepEqual(
+    listOfferedCodecs((await createJoinedRunner()).client, submit),
+    [undefined],
+    "a node of 22e1635 would reject H.264",
+  );
+
+  const { client } = await createJoinedRunner(["codecs"]);
+  assert.deepEqual(listOfferedCodecs(client, submit), ["h264"]);
+  const events = [
+    { sequence: 2, type: "published", identity: "alice", request_id: 1, track },
+    { sequence: 3, type: "codec_fallback", identity: "alice", track_id: "camera" },
+  ];
+  assert.deepEqual(listOfferedCodecs(client, { type: "received", generation: 1, message: { epoch: 10, events } }), [undefined]);
 });
 
 test("invalid arguments are refused with their name and value", async () => {
