@@ -39,6 +39,8 @@ type commandLine struct {
 	Room        roomCommand        `cmd:"" help:"Inspect, moderate and move rooms."`
 	Node        nodeCommand        `cmd:"" help:"Inspect and drain nodes."`
 	Upgrade     upgradeCommand     `cmd:"" help:"Inspect and finalize an upgrade."`
+	Record      recordCommand      `cmd:"" help:"Record rooms to files."`
+	Compose     composeCommand     `cmd:"" help:"Turn a recorded lesson into one video, with ffmpeg."`
 	Load        loadCommand        `cmd:"" help:"Run fault scenarios and check their histories."`
 }
 

@@ -1,0 +1,95 @@
+package compose
+
+import (
+	"cmp"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/record/archive"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// interval is a time of the composed video, without its end.
+type interval struct{ start, end time.Duration }
+
+// clip is one recorded file.
+type clip struct {
+	// Entry is its file_started.
+	archive.Entry
+	path string
+	span interval
+	// mutes last until the first frame after their unmute. They can exceed span.
+	mutes []interval
+}
+
+// listClips returns the files of lesson by their start. Time 0 is origin.
+func listClips(lesson archive.Lesson, origin time.Time) (clips []clip) {
+	for _, part := range lesson {
+		for index, entry := range part.Entries {
+			if entry.Type == archive.EntryFileStarted {
+				clips = append(clips, readClip(part, index, origin))
+			}
+		}
+	}
+	slices.SortStableFunc(clips, func(first, second clip) int { return cmp.Compare(first.span.start, second.span.start) })
+	return clips
+}
+
+// readClip reads all of the part's events, because those of a file's first second precede its file_started entry.
+func readClip(part archive.SavedPart, entryIndex int, origin time.Time) clip {
+	started, partEnd := part.Entries[entryIndex], part.SavedUntil.Sub(origin)
+	c := clip{Entry: started, path: filepath.Join(part.Directory, started.File), span: interval{started.Time.Sub(origin), partEnd}}
+	isMuted := false
+	for index := range part.Entries {
+		switch entry := &part.Entries[index]; {
+		case entry.Type == archive.EntryFileEnded && entry.File == c.File:
+			c.span.end = entry.Time.Sub(origin)
+		case entry.Type == archive.EntryResumed && entry.TrackID == c.TrackID && isMuted:
+			c.mutes[len(c.mutes)-1].end, isMuted = entry.Time.Sub(origin), false
+		case entry.Type == archive.EntryEvent && entry.Time.After(started.Time) && !isMuted:
+			if mutes, applies := archive.ReadMuteChange(entry.Event, c.Identity, c.TrackID, c.Kind); mutes && applies {
+				c.mutes, isMuted = append(c.mutes, interval{entry.Time.Sub(origin), partEnd}), true
+			}
+		}
+	}
+	return c
+}
+
+// listVisibleTimes returns the times at which c shows a picture. Its last frame stays during a gap, but not during a mute.
+func (c *clip) listVisibleTimes() []interval { return subtractIntervals([]interval{c.span}, c.mutes) }
+
+// subtractIntervals returns the times of included that are in none of excluded.
+func subtractIntervals(included, excluded []interval) []interval {
+	for _, hole := range excluded {
+		var rest []interval
+		for _, current := range included {
+			rest = append(rest, interval{current.start, min(current.end, hole.start)}, interval{max(current.start, hole.end), current.end})
+		}
+		included = slices.DeleteFunc(rest, func(current interval) bool { return current.end <= current.start })
+	}
+	return included
+}
+
+func intersectIntervals(first, second []interval) []interval {
+	return subtractIntervals(first, subtractIntervals(first, second))
+}
+
+// listNames returns the display name with which each identity last joined.
+func listNames(lesson archive.Lesson) map[string]string {
+	names := map[string]string{}
+	addName := func(participant protocol.Participant) {
+		names[participant.Identity] = cmp.Or(participant.Name, participant.Identity)
+	}
+	for _, part := range lesson {
+		for _, entry := range part.Entries {
+			for _, participant := range entry.Participants {
+				addName(participant)
+			}
+			if entry.Event != nil && entry.Event.Participant != nil {
+				addName(*entry.Event.Participant)
+			}
+		}
+	}
+	return names
+}

@@ -1,0 +1,221 @@
+// Package compose turns a recorded lesson into one video, by running ffmpeg.
+package compose
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"github.com/wovenleaf/rsfu/internal/record/archive"
+)
+
+const (
+	// MaxFileCount bounds ffmpeg's memory, because it opens a decoder for every file at once.
+	MaxFileCount = 1000
+	// maxNameLength is in characters.
+	maxNameLength = 24
+	// maxArgumentBytes is below Linux's limit for one argument. A longer graph goes in a file, with an option that ffmpeg 7 has deprecated.
+	maxArgumentBytes     = 100_000
+	minHeight, maxHeight = 144, 2160
+)
+
+// encoderArguments are by the output's extension.
+var encoderArguments = map[string][]string{
+	".mp4":  {"-c:v", "libx264", "-preset", "veryfast", "-c:a", "aac", "-movflags", "+faststart"},
+	".webm": {"-c:v", "libvpx", "-deadline", "realtime", "-cpu-used", "8", "-crf", "10", "-b:v", "2M", "-c:a", "libopus"},
+}
+
+// Config describes one video.
+type Config struct {
+	// Directories are those of archive.ReadLesson.
+	Directories []string
+	// OutputPath ends with .mp4 or .webm, and must not exist.
+	OutputPath string
+	Height     int
+	// FFmpeg is a path, or a name in $PATH.
+	FFmpeg string
+	// Log gets ffmpeg's errors, and a line for each file that is missing.
+	Log io.Writer
+}
+
+// TimelineEntry is a line of a composed video's timeline.
+type TimelineEntry struct {
+	// Offset is the time in the video, in seconds.
+	Offset float64 `json:"offset"`
+	archive.Entry
+}
+
+// GetTimelinePath returns the file beside a composed video that has its timeline.
+func GetTimelinePath(outputPath string) string { return outputPath + ".timeline.jsonl" }
+
+// WriteVideo writes the video and its timeline, which it also returns. After an error, neither file exists.
+func WriteVideo(ctx context.Context, config Config) ([]TimelineEntry, error) {
+	if err := config.resolvePaths(); err != nil {
+		return nil, err
+	}
+	lesson, err := archive.ReadLesson(config.Directories...)
+	if err != nil {
+		return nil, err
+	}
+	origin := findOrigin(lesson)
+	clips := slices.DeleteFunc(listClips(lesson, origin), func(c clip) bool { return isMissing(c.path, config.Log) })
+	if len(clips) == 0 || len(clips) > MaxFileCount {
+		return nil, fmt.Errorf("the lesson has %d media files, expected 1 to %d", len(clips), MaxFileCount)
+	}
+	// It is beside the output, so that a rename can move the result.
+	workDirectory, err := os.MkdirTemp(filepath.Dir(config.OutputPath), ".rsfu-compose-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(workDirectory)
+	j := job{config, workDirectory, newGraph(clips, config.Height, max(lesson.GetEnd().Sub(origin), time.Second))}
+	var timeline []TimelineEntry
+	for _, entry := range lesson.MergeTimelines() {
+		timeline = append(timeline, TimelineEntry{float64(entry.Time.Sub(origin).Milliseconds()) / 1000, entry})
+	}
+	if err := j.encodeVideo(ctx, listNames(lesson)); err != nil {
+		return nil, err
+	}
+	return timeline, j.publishOutputs(timeline)
+}
+
+// resolvePaths checks c, and makes its paths absolute.
+func (c *Config) resolvePaths() (err error) {
+	if encoderArguments[filepath.Ext(c.OutputPath)] == nil {
+		return fmt.Errorf("the output is %q, expected a name that ends with .mp4 or .webm", c.OutputPath)
+	}
+	if c.Height < minHeight || c.Height > maxHeight || c.Height%2 != 0 {
+		return fmt.Errorf("the height is %d, expected an even number from %d to %d", c.Height, minHeight, maxHeight)
+	}
+	if c.FFmpeg, err = exec.LookPath(c.FFmpeg); err != nil {
+		return fmt.Errorf("composing needs ffmpeg 5.1 or later; install it, or pass its path: %w", err)
+	}
+	c.Directories = slices.Clone(c.Directories)
+	paths := []*string{&c.FFmpeg, &c.OutputPath}
+	for index := range c.Directories {
+		paths = append(paths, &c.Directories[index])
+	}
+	for _, path := range paths {
+		if *path, err = filepath.Abs(*path); err != nil {
+			return err
+		}
+	}
+	return c.checkOutputsAbsent()
+}
+
+func (c *Config) checkOutputsAbsent() error {
+	for _, path := range []string{c.OutputPath, GetTimelinePath(c.OutputPath)} {
+		if _, err := os.Lstat(path); err == nil {
+			return fmt.Errorf("%q exists; remove it, or choose another output", path)
+		}
+	}
+	return nil
+}
+
+// findOrigin returns the start of the first part, or of a file that was captured just before it.
+func findOrigin(lesson archive.Lesson) time.Time {
+	origin := lesson[0].Entries[0].Time
+	for _, part := range lesson {
+		for _, entry := range part.Entries {
+			if entry.Type == archive.EntryFileStarted && entry.Time.Before(origin) {
+				origin = entry.Time
+			}
+		}
+	}
+	return origin
+}
+
+// isMissing lets an operator delete one participant's files.
+func isMissing(path string, log io.Writer) bool {
+	_, err := os.Stat(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, _ = fmt.Fprintf(log, "%q is missing, and is left out\n", path)
+	}
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// job is one run of ffmpeg.
+type job struct {
+	Config
+	workDirectory string
+	graph         *graph
+}
+
+func (j *job) getVideoName() string { return "video" + filepath.Ext(j.OutputPath) }
+
+func (j *job) encodeVideo(ctx context.Context, names map[string]string) error {
+	// drawtext needs a build with FreeType, and a font.
+	probe := j.newCommand(ctx, "-f", "lavfi", "-i", "color=duration=0.1,drawtext=text=a", "-f", "null", "-")
+	if j.graph.drawsNames = probe.Run() == nil; !j.graph.drawsNames {
+		_, _ = fmt.Fprintln(j.Log, "ffmpeg has no drawtext filter or no font, so the tiles get no names")
+	}
+	for index, identity := range j.graph.identities {
+		if err := j.writeFile(fmt.Sprintf("name-%d.txt", index), []byte(shortenName(names[identity]))); err != nil {
+			return err
+		}
+	}
+	var arguments []string
+	for _, c := range j.graph.clips {
+		// A new filter graph at each change of size would restart the generated background.
+		arguments = append(arguments, "-threads", "1", "-reinit_filter", "0", "-noautorotate", "-f", "matroska", "-i", "file:"+c.path)
+	}
+	if text := j.graph.buildText(); len(text) <= maxArgumentBytes {
+		arguments = append(arguments, "-filter_complex", text)
+	} else if err := j.writeFile("graph.txt", []byte(text)); err != nil {
+		return err
+	} else {
+		arguments = append(arguments, "-filter_complex_script", "graph.txt")
+	}
+	arguments = append(arguments, "-map", "[video]", "-map", "[audio]", "-map_metadata", "-1", "-t", fmt.Sprintf("%.3f", j.graph.duration.Seconds()))
+	command := j.newCommand(ctx, slices.Concat(arguments, encoderArguments[filepath.Ext(j.OutputPath)], []string{j.getVideoName()})...)
+	command.Stderr = j.Log
+	if err := command.Run(); err != nil {
+		return fmt.Errorf("ffmpeg: %w", errors.Join(ctx.Err(), err))
+	}
+	return nil
+}
+
+func (j *job) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, j.FFmpeg, append([]string{"-nostdin", "-loglevel", "error"}, arguments...)...)
+	command.Dir = j.workDirectory
+	return command
+}
+
+func (j *job) writeFile(name string, content []byte) error {
+	return os.WriteFile(filepath.Join(j.workDirectory, name), content, archive.FileMode)
+}
+
+// shortenName returns one line that is not empty.
+func shortenName(name string) string {
+	characters := []rune(strings.Map(func(character rune) rune {
+		if unicode.IsGraphic(character) {
+			return character
+		}
+		return ' '
+	}, name))
+	return string(characters[:min(len(characters), maxNameLength)]) + " "
+}
+
+func (j *job) publishOutputs(timeline []TimelineEntry) error {
+	const timelineName = "timeline.jsonl"
+	var content bytes.Buffer
+	videoPath := filepath.Join(j.workDirectory, j.getVideoName())
+	err := errors.Join(archive.WriteEntries(&content, timeline), j.writeFile(timelineName, content.Bytes()), os.Chmod(videoPath, archive.FileMode), j.checkOutputsAbsent())
+	if err != nil {
+		return err
+	}
+	if err := os.Rename(videoPath, j.OutputPath); err != nil {
+		return err
+	}
+	return os.Rename(filepath.Join(j.workDirectory, timelineName), GetTimelinePath(j.OutputPath))
+}
