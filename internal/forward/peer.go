@@ -26,6 +26,8 @@ type peer struct {
 	// pacer is nil unless the link is limited, or was until recently.
 	pacer *pacing.Pacer
 	queue sendQueue
+	// mirror is nil unless router.mirror has the peer.
+	mirror *peerMirror
 	// audioRepeater is nil unless the client has recently reported lost audio.
 	audioRepeater *rtpstream.AudioRepeater
 

@@ -36,6 +36,7 @@ type Room struct {
 	activityHandler atomic.Pointer[ActivityHandler]
 	transportCount  atomic.Int64
 	permit          permit
+	standbyMirror   standbyMirror
 	dispatch        dispatchState
 	usage           usageCounters
 
@@ -85,7 +86,11 @@ func (r *Room) SetPauseHandler(handle PauseHandler) { r.pauseHandler.Store(&hand
 func (r *Room) Update(next table.Table) { r.submitTable(next, false) }
 
 // Close closes all of the room's transports.
-func (r *Room) Close() { r.submitTable(table.Table{}, true) }
+func (r *Room) Close() {
+	r.submitTable(table.Table{}, true)
+	r.SetMirror(nil)
+	r.standbyMirror.discardState(true)
+}
 
 func (r *Room) submitTable(next table.Table, isLast bool) {
 	defer r.engine.dispatcher.reportTableChange()
@@ -101,7 +106,12 @@ func (r *Room) submitTable(next table.Table, isLast bool) {
 
 // submitTask makes the router run task promptly, and before it handles any datagram that arrives later.
 func (r *Room) submitTask(task func()) {
-	defer r.schedule()
+	r.queueTask(task)
+	r.schedule()
+}
+
+// queueTask leaves task to the next batch, whenever that runs.
+func (r *Room) queueTask(task func()) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.next.tasks = append(r.next.tasks, task)

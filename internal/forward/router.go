@@ -46,6 +46,8 @@ type router struct {
 	hedgeWindow       hedge.Window
 	hasSilenceReports bool
 	hedgedActivation  table.Activation
+	// mirror is nil unless the room is mirrored to its standby.
+	mirror *roomMirror
 
 	// worker runs the current batch, which started at now.
 	worker *worker
@@ -89,6 +91,7 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	r.schedulePacers()
 	r.schedulePadding()
 	r.output.flush(w)
+	r.sendMirrorMessage()
 }
 
 func (r *router) runMaintenance() {

@@ -31,6 +31,8 @@ type simulcastRoom struct {
 	// demand is the last announced count. The publisher sends that many layers, up to maxLayerCount.
 	demand, maxLayerCount int
 	subscribers           []*layerSubscriber
+	// lastDatagram is the publisher's.
+	lastDatagram []byte
 }
 
 type browserLayer struct {
@@ -126,6 +128,7 @@ func (r *simulcastRoom) sendPacket(layerIndex int, packet rtp.Packet) {
 	require.NoError(r.t, err)
 	data, err = r.publisher.EncryptRTP(nil, data, nil)
 	require.NoError(r.t, err)
+	r.lastDatagram = data
 	r.engine.routeDatagram(newDatagram(r.now, clientAddress{Route: udp.Route{AddrPort: r.participants[0].socket.LocalAddress()}}, data), func(*Room) {})
 }
 

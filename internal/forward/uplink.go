@@ -95,7 +95,7 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 	default:
 		u.measureBitrate(plaintext.Packet, datagram)
 		u.detectSpeech(&plaintext.RTP.Header, len(plaintext.Packet.Payload))
-		u.forwardPacket(p.router.worker.retainPacket(plaintext.Packet))
+		u.forwardAndSample(p.router.worker.retainPacket(plaintext.Packet), datagram.data, plaintext.IsNewest)
 	}
 	return nil
 }

@@ -132,6 +132,9 @@ func (c Codec) AcceptsParameters(getParameter func(name string) string) bool {
 	return accepts == nil || accepts(getParameter)
 }
 
+// IsKnown reports whether c is one of the constants. The other methods require that.
+func (c Codec) IsKnown() bool { return int(c) < len(formats) }
+
 // IsVideo reports whether c is a video codec.
 func (c Codec) IsVideo() bool { return formats[c].isVideo }
 

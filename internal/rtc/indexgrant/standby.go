@@ -38,12 +38,13 @@ func (s *Standby[M]) ReceiveUpdate(update Update[M]) (acknowledgement Acknowledg
 	return Acknowledgement{s.grant, s.sequence}, s.sequence > 0
 }
 
-// FindPin returns the mapping with which the standby may send number on the stream with ssrc, or the zero M.
-func (s *Standby[M]) FindPin(ssrc uint32, number uint64) (mapping M) {
+// FindPin returns the mapping with which the standby may send number on the stream with ssrc, or the zero M. The pin
+// begins at firstNumber.
+func (s *Standby[M]) FindPin(ssrc uint32, number uint64) (mapping M, firstNumber uint64) {
 	if checkpoint := s.checkpoints[ssrc]; number >= checkpoint.FirstPinnedNumber && number < checkpoint.Base+s.layout.pinEnd {
-		return checkpoint.Pin
+		return checkpoint.Pin, checkpoint.FirstPinnedNumber
 	}
-	return mapping
+	return mapping, 0
 }
 
 // Activate ends s and returns its ranges. It returns nil, and changes nothing, if s has no grant or has ended.

@@ -46,6 +46,9 @@ func isZero[M comparable](mapping M) bool {
 // SSRC returns the stream's SSRC.
 func (s *Stream[M]) SSRC() uint32 { return s.ssrc }
 
+// NextNumber returns the lowest number above all that this replica has used.
+func (s *Stream[M]) NextNumber() uint64 { return s.nextNumber }
+
 // AssignIndex returns the index under which to encrypt the packet that mapping gives number, or false if the packet must
 // not be sent. A number may be repeated within the current run of one mapping. The caller must then build the same datagram.
 func (s *Stream[M]) AssignIndex(number uint64, mapping M) (index uint64, isAllowed bool) {

@@ -25,6 +25,8 @@ const (
 type Keys struct {
 	localRTP, remoteRTP, localRTCP, remoteRTCP packetCipher
 	usesGCM                                    bool
+	// exported has the profile, and the master keys and salts.
+	exported string
 }
 
 // packetCipher protects one direction of SRTP or of SRTCP. Unlike an srtp.Context it keeps no state per SSRC,
@@ -39,7 +41,7 @@ type packetCipher interface {
 
 // NewKeys derives the ciphers of profile from master keys and salts.
 func NewKeys(profile srtp.ProtectionProfile, master srtp.SessionKeys) (*Keys, error) {
-	keys := Keys{usesGCM: profile != srtp.ProtectionProfileAes128CmHmacSha1_80}
+	keys := Keys{usesGCM: profile != srtp.ProtectionProfileAes128CmHmacSha1_80, exported: encodeMasterKeys(profile, master)}
 	var errs [4]error
 	keys.localRTP, errs[0] = deriveCipher(profile, master.LocalMasterKey, master.LocalMasterSalt, 0)
 	keys.localRTCP, errs[1] = deriveCipher(profile, master.LocalMasterKey, master.LocalMasterSalt, rtcpLabelOffset)

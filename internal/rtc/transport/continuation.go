@@ -1,0 +1,56 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/pion/srtp/v3"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+)
+
+// ExportKeys returns the result of the handshake, for ImportKeys on another node. It requires HasKeys. The result
+// must never be logged or stored.
+func (s *Session) ExportKeys() []byte { return []byte(s.keys.exported) }
+
+func encodeMasterKeys(profile srtp.ProtectionProfile, master srtp.SessionKeys) string {
+	return string(slices.Concat(binary.BigEndian.AppendUint16(nil, uint16(profile)),
+		master.LocalMasterKey, master.LocalMasterSalt, master.RemoteMasterKey, master.RemoteMasterSalt))
+}
+
+// ImportKeys returns the keys that ExportKeys has encoded. Two sessions that encrypt with them need index grants.
+func ImportKeys(data []byte) (*Keys, error) {
+	const profileBytes = 2
+	if len(data) < profileBytes {
+		return nil, fmt.Errorf("the exported keys have %d bytes, expected at least %d", len(data), profileBytes)
+	}
+	profile := srtp.ProtectionProfile(binary.BigEndian.Uint16(data))
+	if profile != srtp.ProtectionProfileAeadAes128Gcm && profile != srtp.ProtectionProfileAes128CmHmacSha1_80 {
+		return nil, fmt.Errorf("the exported keys have the unsupported profile %d", profile)
+	}
+	keyBytes, _ := profile.KeyLen()
+	saltBytes, _ := profile.SaltLen()
+	if expected := profileBytes + 2*(keyBytes+saltBytes); len(data) != expected {
+		return nil, fmt.Errorf("the exported keys have %d bytes, expected %d", len(data), expected)
+	}
+	local, remote := data[profileBytes:][:keyBytes+saltBytes], data[profileBytes+keyBytes+saltBytes:]
+	return NewKeys(profile, srtp.SessionKeys{
+		LocalMasterKey: local[:keyBytes], LocalMasterSalt: local[keyBytes:], RemoteMasterKey: remote[:keyBytes], RemoteMasterSalt: remote[keyBytes:],
+	})
+}
+
+// GetUnboundNextIndex returns the lowest index above all that ReceiveUnboundRTP has accepted on ssrc.
+func (s *Session) GetUnboundNextIndex(ssrc uint32) uint64 {
+	if window := s.unopenedInbound.findWindow(ssrc); window != nil {
+		return window.NextIndex()
+	}
+	return 0
+}
+
+// ContinueInbound is OpenInbound for a stream that another node has received below nextIndex.
+func (s *Session) ContinueInbound(stream table.Stream, nextIndex uint64) *Inbound {
+	s.ExpectInbound(stream)
+	return &Inbound{Receiver: rtpstream.ContinueReceiver(stream, nextIndex), window: rtpstream.ContinueReplayWindow(nextIndex)}
+}
