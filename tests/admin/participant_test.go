@@ -21,8 +21,10 @@ type participant struct {
 	token      string
 	microphone *client.LocalTrack
 
-	packetCounts  sync.Map // from track id to *atomic.Int64
-	trackRejected atomic.Bool
+	packetCounts sync.Map // from track id to *atomic.Int64
+	// nodePacketCounts is indexed by the name of the node that forwarded the packets.
+	nodePacketCounts sync.Map
+	trackRejected    atomic.Bool
 	// isSignalingBlocked discards what the session writes to TCP sockets.
 	isSignalingBlocked atomic.Bool
 }
@@ -32,7 +34,10 @@ func (c *testCluster) attemptJoin(token string) (p *participant, err error) {
 	p.Participant = clustertest.NewParticipant(c.t, c.Cluster, waiter)
 	p.Session, err = client.Join(newContext(c.t), client.Config{
 		URLs: c.URLs(), Token: token, Dial: p.dialNode, Tracks: []*client.LocalTrack{p.microphone},
-		OnPacket:        func(packet client.Packet) { p.getPacketCount(packet.TrackID).Add(1) },
+		OnPacket: func(packet client.Packet) {
+			getCounter(&p.packetCounts, packet.TrackID).Add(1)
+			getCounter(&p.nodePacketCounts, packet.Node).Add(1)
+		},
 		OnTrackRejected: func(string, error) { p.trackRejected.Store(true) },
 	})
 	if err != nil {
@@ -70,13 +75,13 @@ func (p *participant) writeAudio() error {
 	return p.microphone.WriteRTP(&rtp.Packet{Payload: []byte{1}})
 }
 
-func (p *participant) getPacketCount(trackID string) *atomic.Int64 {
-	count, _ := p.packetCounts.LoadOrStore(trackID, &atomic.Int64{})
+func getCounter(counters *sync.Map, key string) *atomic.Int64 {
+	count, _ := counters.LoadOrStore(key, &atomic.Int64{})
 	return count.(*atomic.Int64)
 }
 
 func (p *participant) countPacketsFrom(publisher *participant) int64 {
-	return p.getPacketCount(publisher.microphone.ID()).Load()
+	return getCounter(&p.packetCounts, publisher.microphone.ID()).Load()
 }
 
 // waitForAudioFrom waits for 25 more packets, which is half a second of audio.

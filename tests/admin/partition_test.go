@@ -68,7 +68,13 @@ func TestPreviousOwnerThatNobodyReachesLearnsOfTheClaimFromItsPeers(t *testing.T
 	room.student.WaitForState(client.StateReconnecting)
 	// A replica that has learned of a claim forwards what still reaches it until the permit that it had then expires.
 	time.Sleep(permitDuration)
-	room.requireSilentStudent()
+	// Node 0 may relay the classmate to the new owner, but must not forward any packet itself.
+	packetCount := getCounter(&room.classmate.nodePacketCounts, room.Nodes[0].Name)
+	room.assistant.waitForAudioFrom(room.tutor)
+	expected := packetCount.Load()
+	require.Positive(t, expected)
+	room.assistant.waitForAudioFrom(room.tutor)
+	require.Equal(t, expected, packetCount.Load())
 }
 
 func TestConfirmedMuteHoldsOnAPreviousOwnerThatNobodyReaches(t *testing.T) {
