@@ -27,7 +27,9 @@ A node without the store does not know which peer has a path, so it takes them i
 Replies from relays would find the one useful relay no sooner. Votes do: each says whether its node has the store, and the last such node is one of the relays. The turns remain, because a quorum need not include it.
 **The cost:** a client that returns in the last seconds of its window, to a node with neither the store nor a path to the owner, can now expire if none of that node's voters has the store and the first few relays have no path. The broadcast reached all of them at once.
 
-A relay for clients can replace relocation without a change here. A node that reaches no replica still needs these reports.
+That weakened a promise, so such a node now first sends every node a notice, which names only the silent owners. The owner then defers every expiry for as long as the turns take. Absence still counts meanwhile: pausing it made `left` 18 s late in the simulator.
+This is the flag of the first option, but addressed and bounded: it needs a node without the store that cannot call that owner, and a session that has just begun to wait.
+Sending the new sessions themselves to every node would have been simpler, but is the broadcast again.
 
 ## Gain by itself
 

@@ -111,7 +111,7 @@ func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 // publishStatus tells the rooms when the lease fails or recovers, clients may start or stop going unseen, or their fallbacks change.
 func (a *Agent) publishStatus() {
 	degraded, mayHaveUnseenClients := a.isLeaseFailing(), a.mayMissClients()
-	if degraded == a.degraded && mayHaveUnseenClients == a.mayHaveUnseenClients && !a.nodesChanged {
+	if !a.reports.notices.updateDeferral(a.uptime) && degraded == a.degraded && mayHaveUnseenClients == a.mayHaveUnseenClients && !a.nodesChanged {
 		return
 	}
 	if degraded != a.degraded {
@@ -128,9 +128,9 @@ func (a *Agent) sendStatus(running *runningRoom) {
 	a.updateStandby(running)
 	status := replica.Status{Degraded: a.degraded, MayHaveUnseenClients: a.mayHaveUnseenClients, FallbackURLs: a.listFallbackURLs(running)}
 	status.IsIsolated, status.SearchURL = a.isolation.isIsolated, a.isolation.searchURL
-	status.StandbyURL = running.standby.getLinkURL()
+	status.StandbyURL, status.AwaitsReports = running.standby.getLinkURL(), a.reports.notices.defersExpiry
 	if previous := running.status; status.Degraded != previous.Degraded || status.MayHaveUnseenClients != previous.MayHaveUnseenClients ||
-		status.IsIsolated != previous.IsIsolated || status.SearchURL != previous.SearchURL ||
+		status.AwaitsReports != previous.AwaitsReports || status.IsIsolated != previous.IsIsolated || status.SearchURL != previous.SearchURL ||
 		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackURLs, previous.FallbackURLs) {
 		running.status = status
 		a.emit(SendToRoom{Room: running.id.Name, Input: status})

@@ -35,6 +35,8 @@ func (input Probe) ListSessions() (sessions []room.SecretHash) {
 type WaitingRoom struct {
 	Room     string            `json:"room"`
 	Sessions []room.SecretHash `json:"sessions"`
+	// IsNotice is set only in a report to an owner, in an element without a Room. See notices.go.
+	IsNotice bool `json:"notice,omitzero"`
 	// Cancellations is set only in a node record, in an element without a Room.
 	Cancellations Cancellations `json:"cancellations,omitempty"`
 }

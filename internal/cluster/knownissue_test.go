@@ -61,14 +61,3 @@ func TestKnownIssueFrequentCommandsStarveFourDistantSenders(t *testing.T) {
 		}
 	}
 }
-
-func TestKnownIssueOnlyRelayWithAPathIsFoundLate(t *testing.T) {
-	peers := buildPeers(59)
-	f := newReportFixture(t, peers...)
-	f.setOwner(peers[0], store.ClaimCreate)
-	f.probeOutcome, f.renewalsFail, f.renewingPeers = cluster.ProbeSilent, true, nil
-	f.sendResume(peers[0].Incarnation)
-	f.advanceTime(3 * time.Second)
-	require.NotEmpty(t, listRelayCalls(f))
-	require.Less(t, len(listRelayCalls(f)), len(peers))
-}

@@ -30,6 +30,8 @@ type WaitingReport struct {
 	Waiting []WaitingRoom `json:"waiting"`
 	// Relayed tells that the report is addressed to the owner of its rooms. Any other one is passed on.
 	Relayed bool `json:"relayed"`
+	// SilentOwners makes the report a notice for these incarnations.
+	SilentOwners []string `json:"silent_owners,omitempty"`
 }
 
 // SendWaitingReport is the Effect that calls a peer. The call may be lost.
@@ -92,6 +94,7 @@ type reportState struct {
 	// published has the decoded store.NodeRecord.WaitingSessions of each node, and encoded is that of this one.
 	published map[string][]WaitingRoom
 	encoded   string
+	notices   notices
 }
 
 func (r *reportState) recordPublished(result WatchResult) {
@@ -141,6 +144,11 @@ func (input TakeReportsResult) applyTo(a *Agent) {
 // applyTo keeps only the newest report of each session, for the next reportInterval.
 func (input WaitingReport) applyTo(a *Agent) {
 	a.deliverWaitingRooms(input.Waiting, true)
+	for _, incarnation := range input.SilentOwners {
+		if a.directory.nodes[incarnation] != nil && incarnation != a.self.Incarnation {
+			a.reports.notices.recordReceived(incarnation)
+		}
+	}
 	for _, waiting := range input.Waiting {
 		if !input.Relayed && a.directory.getOwner(waiting.Room).Epoch != 0 {
 			a.unreported.addPeerSessions(a.uptime, waiting)
@@ -197,9 +205,13 @@ func (a *Agent) exchangeReports() {
 		}
 	}
 	maps.DeleteFunc(a.unreported, func(session waitingSession, _ waitingPeriod) bool { return a.running[session.room] != nil })
+	a.reports.notices.isDue = a.reports.notices.isDue || a.unreported.hasNewLocalSession(a.uptime)
 	rooms, localRooms := a.unreported.takeReport(a.uptime, func(name string) bool { return a.directory.getOwner(name).Epoch != 0 })
 	reports := a.directory.groupByOwner(rooms)
-	if delete(reports, a.self.Incarnation); len(rooms) > 0 && !a.isDirectoryCurrent() {
+	a.reports.notices.addReceived(reports)
+	if delete(reports, a.self.Incarnation); a.isDirectoryCurrent() {
+		a.reports.notices.isDue = false
+	} else {
 		a.sendReports(reports, localRooms)
 	}
 	a.writeReports(reports)
@@ -220,11 +232,28 @@ func (d *directory) groupByOwner(rooms []WaitingRoom) map[string][]WaitingRoom {
 func (a *Agent) sendReports(reports map[string][]WaitingRoom, localRooms []WaitingRoom) {
 	for _, incarnation := range slices.Sorted(maps.Keys(reports)) {
 		rooms := reports[incarnation]
-		a.emit(SendWaitingReport{Target: a.directory.getOwner(rooms[0].Room).Owner, Report: WaitingReport{Waiting: rooms, Relayed: true}})
+		target := a.directory.getOwner(rooms[0].Room).Owner
+		if node := a.directory.nodes[incarnation]; node != nil {
+			target = node.Node
+		}
+		a.emit(SendWaitingReport{Target: target, Report: WaitingReport{Waiting: rooms, Relayed: true}})
 	}
-	if len(localRooms) > 0 {
-		for _, relay := range a.reports.selectRelays(a.uptime, a.listOtherNodes(), a.config.ResumeWindow) {
-			a.emit(SendWaitingReport{Target: relay, Report: WaitingReport{Waiting: localRooms}})
+	if len(localRooms) == 0 {
+		return
+	}
+	others := a.listOtherNodes()
+	for _, relay := range a.reports.selectRelays(a.uptime, others, a.config.ResumeWindow) {
+		a.emit(SendWaitingReport{Target: relay, Report: WaitingReport{Waiting: localRooms}})
+	}
+	if a.uptime < a.reports.knownRelayUntil || len(others) <= minRelayCount {
+		return
+	}
+	owners := slices.Collect(maps.Keys(a.directory.groupByOwner(localRooms)))
+	if owners = a.reports.notices.takeSilentOwners(a.uptime, owners, a.suspects); len(owners) > 0 {
+		for _, node := range others {
+			if !slices.Contains(owners, node.Incarnation) {
+				a.emit(SendWaitingReport{Target: node.Node, Report: WaitingReport{SilentOwners: owners}})
+			}
 		}
 	}
 }
@@ -234,7 +263,8 @@ func (a *Agent) writeReports(reports map[string][]WaitingRoom) {
 	var published []WaitingRoom
 	for _, incarnation := range slices.Sorted(maps.Keys(reports)) {
 		if node := a.directory.findKnownNode(incarnation); node != nil && !node.ReadsReports {
-			published = append(published, reports[incarnation]...)
+			// Every node would take a notice in a record for its own.
+			published = append(published, slices.DeleteFunc(slices.Clone(reports[incarnation]), func(waiting WaitingRoom) bool { return waiting.IsNotice })...)
 			delete(reports, incarnation)
 		}
 	}
@@ -247,7 +277,9 @@ func (a *Agent) writeReports(reports map[string][]WaitingRoom) {
 // deliverWaitingRooms suspends the expiry of the sessions in rooms. isIndirect is as in replica.Waiting.
 func (a *Agent) deliverWaitingRooms(rooms []WaitingRoom, isIndirect bool) {
 	for _, waiting := range rooms {
-		if a.running[waiting.Room] != nil {
+		if waiting.IsNotice {
+			a.reports.notices.recordDelivery(a.uptime, a.config.ResumeWindow)
+		} else if a.running[waiting.Room] != nil {
 			a.emit(SendToRoom{Room: waiting.Room, Input: replica.Waiting{Sessions: waiting.Sessions, IsIndirect: isIndirect}})
 		}
 	}

@@ -48,7 +48,9 @@ func (f *fixture) putReport(report string) {
 }
 
 func listRelayCalls(f *fixture) []cluster.SendWaitingReport {
-	return slices.DeleteFunc(filterEffects[cluster.SendWaitingReport](f), func(send cluster.SendWaitingReport) bool { return send.Report.Relayed })
+	return slices.DeleteFunc(filterEffects[cluster.SendWaitingReport](f), func(send cluster.SendWaitingReport) bool {
+		return send.Report.Relayed || len(send.Report.SilentOwners) > 0
+	})
 }
 
 // requireStoredReportReachesOwner asserts that sender has reported waitingRooms to peerA, and to no other node.
@@ -184,5 +186,48 @@ func TestMalformedReportDoesNotSuspendExpiry(t *testing.T) {
 	}
 	for _, status := range filterRoomInputs[replica.Status](f) {
 		require.False(t, status.MayHaveUnseenClients)
+	}
+}
+
+func TestSessionDoesNotExpireWhileItsNodeSearchesForARelay(t *testing.T) {
+	peers := buildPeers(59)
+	sender := newReportFixture(t, peers...)
+	sender.setOwner(peers[0], store.ClaimCreate)
+	sender.probeOutcome, sender.renewalsFail, sender.renewingPeers = cluster.ProbeSilent, true, nil
+	listNotices := func() []cluster.SendWaitingReport {
+		return slices.DeleteFunc(filterEffects[cluster.SendWaitingReport](sender), func(send cluster.SendWaitingReport) bool { return send.Report.SilentOwners == nil })
+	}
+	sender.advanceTime(time.Second)
+	for range 10 {
+		sender.sendResume(peers[0].Incarnation)
+		sender.advanceTime(1100 * time.Millisecond)
+		require.Len(t, listNotices(), len(peers)-1, "every other node gets one notice for a session")
+	}
+	notice := listNotices()[0].Report
+	require.Equal(t, cluster.WaitingReport{SilentOwners: []string{peers[0].Incarnation}}, notice)
+
+	for _, hasStore := range []bool{true, false} {
+		third, owner := newReportFixture(t, peers[0]), newReportFixture(t, peerA)
+		owner.createRooms(1)
+		third.renewalsFail = !hasStore
+		third.advanceTime(time.Second)
+		third.stepAgent(notice, notice)
+		third.advanceTime(time.Second)
+		if hasStore {
+			owner.putReport(third.takeReport(peers[0]))
+		} else {
+			sends := filterEffects[cluster.SendWaitingReport](third)
+			require.Len(t, sends, 1)
+			require.Equal(t, peers[0], sends[0].Target)
+			owner.stepAgent(sends[0].Report)
+		}
+		isSuspended := func() bool {
+			statuses := filterRoomInputs[replica.Status](owner)
+			return statuses[len(statuses)-1].AwaitsReports
+		}
+		owner.advanceTime(17 * time.Second)
+		require.True(t, isSuspended())
+		owner.advanceTime(2 * time.Second)
+		require.False(t, isSuspended())
 	}
 }

@@ -77,6 +77,16 @@ func (u unreportedSessions) removeSessions(rooms []WaitingRoom) {
 	}
 }
 
+// hasNewLocalSession reports whether the next takeReport has a session of this node's clients for the first time.
+func (u unreportedSessions) hasNewLocalSession(now time.Duration) bool {
+	for _, period := range u {
+		if period.reportedAt == 0 && now-period.startedAt >= indirectReportDelay && now < period.localUntil {
+			return true
+		}
+	}
+	return false
+}
+
 // takeReport drops the expired sessions, and returns those that have waited for indirectReportDelay.
 // localRooms has those of them whose clients have reached this node.
 func (u unreportedSessions) takeReport(now time.Duration, roomExists func(name string) bool) (rooms, localRooms []WaitingRoom) {

@@ -56,7 +56,7 @@ func (w *writer) decideSessionChanges(batch *room.BatchBuilder) {
 		session.rejected.recordCodecs(w.uptime, batch.State, session, w.isResponsive(session))
 		session.rejected.unpublishExpired(w.uptime, batch, session.identity)
 		switch {
-		case session.absentFor >= w.config.ResumeWindow+reconnectAllowance:
+		case session.absentFor >= w.config.ResumeWindow+reconnectAllowance && !w.status.AwaitsReports && !w.isWaitingElsewhere(session):
 			batch.EndSession(session.hash, protocol.CodeSessionExpired)
 		case w.isLagging(session):
 			batch.EndSession(session.hash, protocol.CodeSessionLagging)

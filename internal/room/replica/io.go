@@ -64,6 +64,8 @@ type Status struct {
 	FallbackURLs []string
 	// MayHaveUnseenClients tells that clients may wait in reports that the node has not read, or in late TLS handshakes.
 	MayHaveUnseenClients bool
+	// AwaitsReports tells that another node looks for a path for its reports. It defers an expiry, but absence still counts.
+	AwaitsReports bool
 	// StandbyURL is the node that follows the room, or empty.
 	StandbyURL string
 }

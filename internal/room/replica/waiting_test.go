@@ -45,6 +45,20 @@ func TestNoSessionExpiresWhileTheWatchLags(t *testing.T) {
 	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
 }
 
+func TestAwaitedReportsDeferAnExpiry(t *testing.T) {
+	f := newFixture(t)
+	f.closeSocket(f.joinRoom("alice"))
+	f.closeSocket(f.joinRoom("bob"))
+	f.stepOwner(replica.Status{AwaitsReports: true})
+	f.advanceTime(expiryTimeout + time.Second)
+	require.Len(t, f.readStoredRoom().State.Sessions(), 2)
+	f.reportWaiting("alice", tick)
+	f.stepOwner(replica.Status{})
+	f.reportWaiting("alice", time.Second)
+	require.Len(t, f.readStoredRoom().State.Sessions(), 1)
+	require.Equal(t, protocol.PresenceReconnecting, f.readPresence("alice"))
+}
+
 func TestDegradedOwnerReversesAnActivationThatSplitsClientsWhoAllReachIt(t *testing.T) {
 	for _, isCarolSilent := range []bool{false, true} {
 		f := newLinkFixture(t)
