@@ -58,6 +58,9 @@ type Config struct {
 	// OnSpeakersChange receives the sorted identities of those who speak, which may include the session's own.
 	// They must not be modified.
 	OnSpeakersChange func(identities []string)
+	// OnQualityChange receives each change of a participant's connection quality, the session's own included. Everyone
+	// starts as protocol.QualityGood, and a degraded participant that leaves returns to it.
+	OnQualityChange func(protocol.ParticipantQuality)
 	// OnPacket receives the packets of subscribed tracks as they arrive, on a media goroutine. Calls
 	// for different tracks can overlap.
 	OnPacket func(Packet)

@@ -114,6 +114,8 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 		s.applyLayerDemand(effect)
 	case clientstate.SpeakersChanged:
 		callIfSet(s.config.OnSpeakersChange, effect.Identities)
+	case clientstate.QualityChanged:
+		callIfSet(s.config.OnQualityChange, effect.Quality)
 	case clientstate.PausedChanged:
 		s.remoteTracks.recordPauses(effect.TrackIDs)
 		callIfSet(s.config.OnPausedChange, effect.TrackIDs)

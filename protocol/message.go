@@ -54,6 +54,7 @@ type ServerMessage struct {
 	Paused      *Paused      `json:"paused,omitzero"`
 	Layers      *Layers      `json:"layers,omitzero"`
 	Speakers    *Speakers    `json:"speakers,omitzero"`
+	Quality     *Quality     `json:"quality,omitzero"`
 	Lossy       []*Message   `json:"lossy,omitempty"`
 	History     *HistoryPage `json:"history,omitzero"`
 	// NewOwner tells that the room has moved. The connection stays open as a link to a replica.

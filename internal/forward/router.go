@@ -36,6 +36,7 @@ type router struct {
 	output            output
 	shedding          shedding
 	speakers          announcedSpeakers
+	quality           qualityMonitor
 	nextMaintenanceAt time.Time
 	// Until tailProbesEndAt, maintenance runs even if nothing follows a screen's packet or a deactivation.
 	tailProbesEndAt time.Time
@@ -105,6 +106,7 @@ func (r *router) runMaintenance() {
 	r.finishReport()
 	r.updateLayerDemand()
 	r.announceSpeakers()
+	r.quality.update(r)
 	r.closeSilenceReports()
 }
 

@@ -15,6 +15,7 @@ import { type HistoryOptions, type Message, type MessageEvents, Messages, type S
 import { fetchToken, type JoinOptions, type ResolvedJoinOptions, resolveJoinOptions } from "./options.js";
 import type { Change, ErrorInfo, Grants, Join, RoomEvent, Welcome } from "./protocol.js";
 import { type PublicationEvents, Publications } from "./publications.js";
+import { type ConnectionQuality, type QualityEvents, QualityView } from "./quality.js";
 import { generateRandomId } from "./random.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
 import { type RoomEvents, RoomView } from "./room-view.js";
@@ -40,7 +41,7 @@ export interface Attachment {
   transportId: number;
 }
 
-export interface SessionEvents extends RoomEvents, PublicationEvents, MessageEvents {
+export interface SessionEvents extends RoomEvents, PublicationEvents, MessageEvents, QualityEvents {
   stateChanged: [state: ConnectionState];
   /** A node has accepted the join or a resume. */
   attached: [attachment: Attachment];
@@ -76,6 +77,7 @@ export class Session extends Emitter<SessionEvents> {
     findSender: (trackId) => this.#driver?.media.findSender(trackId),
   });
   readonly #messages = new Messages(this.emit, (input) => this.#getActiveDriver("send").queueInput(input));
+  readonly #quality = new QualityView(this.emit);
   /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
   readonly #lifetime = new AbortController();
   readonly #ended = new Promise((resolve) => this.on("ended", resolve));
@@ -124,6 +126,11 @@ export class Session extends Emitter<SessionEvents> {
   /** Whether the room has a recorder, connected or not. */
   get isRecording(): boolean {
     return this.#room.isRecording;
+  }
+
+  /** Returns the quality of a participant's connection to the room's node. `identity` may be this session's. */
+  getQuality(identity: string): ConnectionQuality {
+    return this.#quality.getQuality(identity);
   }
 
   /** Resolves when the join is saved. Media follows, and the state becomes `connected`. `leave` and `close` cancel it. */
@@ -260,6 +267,7 @@ export class Session extends Emitter<SessionEvents> {
         keepStandby: standby,
         hedgesAudio: standby && hedgedAudio,
         reportsSpeakers: true,
+        reportsQuality: true,
         codecs: listDecodableCodecs(),
         getRandom: Math.random,
       },
@@ -368,6 +376,8 @@ export class Session extends Emitter<SessionEvents> {
         return this.#calls.completeCall(effect.outcome);
       case "paused":
         return this.#room.setPausedTracks(effect.trackIds);
+      case "qualityReceived":
+        return this.#quality.setDegraded(effect.degraded);
       case "speakersChanged":
         return this.#setSpeakers(effect.identities);
       case "layerDemandChanged":

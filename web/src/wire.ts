@@ -10,6 +10,7 @@ export const CAPABILITY_LAYERS = "layers";
 export const CAPABILITY_LINKS = "links";
 export const CAPABILITY_MESSAGES = "messages";
 export const CAPABILITY_PREVIOUS_CREDENTIALS = "previous_credentials";
+export const CAPABILITY_QUALITY = "quality";
 export const CAPABILITY_SPEAKERS = "speakers";
 export const DEFAULT_RESUME_WINDOW_MS = 30000;
 export const EARLY_SUBPROTOCOL = "rsfu.v1.early";
@@ -66,6 +67,7 @@ export interface ServerMessage {
   paused?: Paused;
   layers?: Layers;
   speakers?: Speakers;
+  quality?: Quality;
   lossy?: MessageInfo[];
   history?: HistoryPage;
   new_owner?: Redirect;
@@ -200,6 +202,10 @@ export interface Layers {
 
 export interface Speakers {
   identities?: string[];
+}
+
+export interface Quality {
+  participants?: ParticipantQuality[];
 }
 
 export interface MessageInfo {
@@ -343,6 +349,12 @@ export type Presence = "connected" | "reconnecting";
 
 export type TrackKind = "audio" | "screen" | "screen_audio" | "video";
 
+export interface ParticipantQuality {
+  identity: string;
+  level: QualityLevel;
+  cause?: QualityCause;
+}
+
 export interface Rejoin {
   previous_iat: number;
 }
@@ -358,3 +370,7 @@ export interface AttributeGrants {
 }
 
 export type ParticipantKind = "hidden" | "recorder";
+
+export type QualityLevel = "fair" | "good" | "poor";
+
+export type QualityCause = "downlink_bandwidth" | "downlink_loss" | "latency" | "server_load" | "uplink_loss";

@@ -72,6 +72,9 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 	session.generation, session.absentFor, r.attached[id] = hello.Generation, 0, session
 	session.connection = &connection{id: id, receivedAt: r.uptime, keepsLinks: hello.HasCapability(protocol.CapabilityLinks)}
 	session.connection.takesSpeakers = hello.HasCapability(protocol.CapabilitySpeakers)
+	if hello.HasCapability(protocol.CapabilityQuality) {
+		session.connection.quality = &qualitySubscription{}
+	}
 	session.connection.takesMessages = hello.HasCapability(protocol.CapabilityMessages)
 	if !keepsTransport {
 		r.replaceTransport(session, attach, isFirstAttach && resume != nil && r.isActive())

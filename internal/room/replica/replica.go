@@ -80,6 +80,7 @@ type Replica struct {
 	tableChanged bool
 	// hasUrgentMessages defers offers to the next Step, so that what this one sends is not delayed.
 	hasUrgentMessages bool
+	quality           qualityBoard
 	// codecByTrackID is the buffer of listDownlinks, and trackBuffer that of refreshSubscriptions.
 	codecByTrackID map[string]codec.Codec
 	trackBuffer    []negotiation.Track

@@ -88,7 +88,9 @@ type connection struct {
 	// takesSpeakers tells that the client has protocol.CapabilitySpeakers.
 	takesSpeakers bool
 	sentSpeakers  []string
-	history       historyQueries
+	// quality is nil unless the client has protocol.CapabilityQuality.
+	quality *qualitySubscription
+	history historyQueries
 }
 
 func (r *Replica) findSession(hash room.SecretHash) *session {
@@ -188,6 +190,7 @@ func (r *Replica) advanceLinks() {
 				session.transport.awaitedAt = r.uptime
 			}
 			r.advanceNegotiation(session)
+			r.sendQualityIfDue(session)
 			r.sendHeartbeatIfDue(session)
 		}
 	}

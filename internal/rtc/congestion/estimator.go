@@ -45,6 +45,8 @@ type Estimator struct {
 
 	// unnumberedBytes of retransmissions count toward the size of the next packet.
 	unnumberedBytes int
+	// reported counts the packets that feedback has covered since the last TakeLoss.
+	reported lossCount
 	limitState
 }
 
@@ -111,6 +113,11 @@ func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetRepor
 		return
 	}
 	e.recordDelivery(sent, report)
+	if report.isLost {
+		e.reported.lostCount++
+	} else {
+		e.reported.receivedCount++
+	}
 	if e.probe.isRunning() {
 		if e.probe.addReport(sent, report) {
 			e.finishProbe(now)
@@ -127,6 +134,15 @@ func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetRepor
 		e.detector.loss = lossMeter{}
 	}
 }
+
+// TakeLoss returns the first transmissions that feedback has reported since the last call.
+func (e *Estimator) TakeLoss() (lostCount, receivedCount int) {
+	defer func() { e.reported = lossCount{} }()
+	return e.reported.lostCount, e.reported.receivedCount
+}
+
+// IsBelowDemand reports whether Limit is below the last demand that ProbeIfDue got.
+func (e *Estimator) IsBelowDemand() bool { return e.Limit() < e.demand }
 
 // IsQueueing reports whether a limited path has a queue, to which retransmissions would add.
 func (e *Estimator) IsQueueing() bool { return e.isLimited && e.detector.queueDelay >= maxQueueDelay }

@@ -77,6 +77,8 @@ type receiverStatistics struct {
 	receivedCount int64
 	lastTimestamp uint32
 	jitter        float64
+	// Since the last TakeLoss, inOrderCount packets were the newest at their arrival, and skippedCount were missing before those.
+	inOrderCount, skippedCount uint32
 	// These are the totals at the last reception report.
 	reportedExpectedCount, reportedReceivedCount int64
 	clock                                        ClockReference
@@ -94,10 +96,19 @@ func (r *Receiver) updateStatistics(now time.Time, packet Packet) {
 	case r.isRestarting:
 		statistics.lastTimestamp = packet.Timestamp
 	default:
+		statistics.inOrderCount++
+		statistics.skippedCount += uint32(packet.Index - r.nextIndex)
 		deviation := countClockTicks(r.stream, now.Sub(r.arrivedAt)) - int64(int32(packet.Timestamp-statistics.lastTimestamp))
 		statistics.jitter += (float64(max(deviation, -deviation)) - statistics.jitter) / jitterGainDivisor
 		statistics.lastTimestamp = packet.Timestamp
 	}
+}
+
+// TakeLoss returns the counts since the last call. A packet that is repaired or late counts as lost.
+func (r *Receiver) TakeLoss() (lostCount, receivedCount int) {
+	lostCount, receivedCount = int(r.statistics.skippedCount), int(r.statistics.inOrderCount)
+	r.statistics.skippedCount, r.statistics.inOrderCount = 0, 0
+	return lostCount, receivedCount
 }
 
 // ReceiveSenderReport records the source's clocks.

@@ -40,6 +40,8 @@ type Config struct {
 	Codecs []protocol.Codec
 	// ReportsSpeakers asks the replicas for the messages that cause SpeakersChanged.
 	ReportsSpeakers bool
+	// ReportsQuality does the same for QualityChanged.
+	ReportsQuality bool
 	// Fingerprint is that of the client's DTLS certificate.
 	Fingerprint string
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
@@ -96,6 +98,7 @@ type Client struct {
 
 	// speakers are the last ones that were reported.
 	speakers []string
+	degraded degradedParticipants
 	// preferences is nil until the first SetPreferences.
 	preferences     *protocol.Preferences
 	simulcastTracks []simulcastTrack
@@ -137,6 +140,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 		c.selectActiveLink()
 		c.reportLayerDemand()
 		c.reportSpeakers()
+		c.degraded.applyPending(c.activeLink, c.emit)
 		c.advanceSearch()
 		c.dialStandbyIfDue()
 		c.dialOwnerDirectlyIfDue()

@@ -38,6 +38,8 @@ type connection struct {
 	replyDeadline time.Duration
 	preferences   preferenceState
 	speakers      []string
+	// pendingQuality is the last such message, until it has been applied.
+	pendingQuality *protocol.Quality
 }
 
 // findLink returns the first link that matches, or nil.
@@ -110,6 +112,8 @@ func (c *Client) handleLinkMessage(l *link, message protocol.ServerMessage) {
 		l.pausedTrackIDs = message.Paused.TrackIDs
 	case message.Speakers != nil:
 		l.connection.speakers = message.Speakers.Identities
+	case message.Quality != nil:
+		l.connection.pendingQuality = message.Quality
 	case message.Layers != nil:
 		l.layerCounts = message.Layers.Counts
 	case message.NewOwner != nil:

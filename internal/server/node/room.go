@@ -13,6 +13,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/platform/mailbox"
 	"github.com/wovenleaf/rsfu/internal/platform/securerand"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/rtc/quality"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -90,6 +91,7 @@ func (d *roomDriver) runReplica() (err error) {
 		d.deliver(replica.LinkLimit{TransportID: transportID, Bitrate: bitrate})
 	})
 	d.media.SetSpeakerHandler(func(transportIDs []uint64) { d.deliver(replica.Speakers{TransportIDs: transportIDs}) })
+	d.media.SetQualityHandler(func(ratings map[uint64]quality.Rating) { d.deliver(replica.Quality{Ratings: ratings}) })
 	d.media.SetDemandHandler(func(transportID uint64, layerCounts map[string]int) {
 		d.deliver(replica.LayerDemand{TransportID: transportID, Counts: layerCounts})
 	})

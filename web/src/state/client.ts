@@ -19,6 +19,7 @@ import { createMessenger, type Messenger, sendLossy, sendQueryIfDue } from "./me
 import { sendPings } from "./ping.js";
 import { type Attachment, isAttached, sendRequests } from "./primary.js";
 import { handleNetworkChanged } from "./probe.js";
+import { reportQuality } from "./quality.js";
 import { isWrongClusterRefusal } from "./refusal.js";
 import { dialOwnerDirectlyIfDue } from "./relay.js";
 import { advanceLinks, dialStandbyIfDue, handleLinkMessage } from "./replica.js";
@@ -44,6 +45,8 @@ export interface ClientConfig {
   codecs?: Codec[];
   /** Asks the replicas for the messages that cause `speakersChanged`. */
   reportsSpeakers?: boolean;
+  /** Does the same for `qualityReceived`. */
+  reportsQuality?: boolean;
   /** Returns a number from 0 up to 1, for jitter. */
   getRandom: () => number;
 }
@@ -146,6 +149,7 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
     selectActiveLink(client);
     reportLayerDemand(client);
     reportSpeakers(client);
+    reportQuality(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
     dialOwnerDirectlyIfDue(client);

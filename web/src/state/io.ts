@@ -11,6 +11,7 @@ import type {
   MessageInfo,
   Negotiation,
   Outcome,
+  ParticipantQuality,
   Preferences,
   RoomEvent,
   ServerMessage,
@@ -84,6 +85,7 @@ export type SessionEffect =
   | { type: "paused"; trackIds: string[] }
   // Subscribers need only the `layerCount` smallest layers of the track.
   | { type: "layerDemandChanged"; trackId: string; layerCount: number }
+  | { type: "qualityReceived"; degraded: ParticipantQuality[] }
   | { type: "speakersChanged"; identities: string[] }
   | { type: "trackRejected"; trackId: string; reason: string }
   | { type: "trackRevoked"; trackId: string }

@@ -1,6 +1,6 @@
 /** A link is the client's connection and transport to one replica of the room. There is one per node URL. */
 
-import type { Activation, ClientMessage, NodeInfo, Preferences } from "../protocol.js";
+import type { Activation, ClientMessage, NodeInfo, Preferences, Quality } from "../protocol.js";
 import type { Client } from "./client.js";
 import { getExpectedStandbyUrl, scheduleStandby } from "./standby.js";
 import { FIRST_RETRY_DELAY_MS } from "./timers.js";
@@ -32,6 +32,8 @@ export interface Connection {
   sentPreferences?: { preferences: Preferences; nextSendAt: number };
   /** The identities in the last `speakers` message. */
   speakers?: string[];
+  /** The last `quality` message, until it has been reported. */
+  pendingQuality?: Quality;
   /** The connection, which was not the primary one, may use an address that is about to fail. */
   predatesNetworkChange?: boolean;
   /** Closes the connection unless a message arrives before it. */

@@ -43,6 +43,8 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
     link.pausedTrackIds = message.paused.track_ids;
   } else if (message.speakers) {
     link.connection.speakers = message.speakers.identities;
+  } else if (message.quality) {
+    link.connection.pendingQuality = message.quality;
   } else if (message.layers) {
     link.layerCounts = message.layers.counts;
   } else if (message.new_owner) {

@@ -226,6 +226,7 @@ var CAPABILITY_AUDIO_COPIES = "audio_copies";
 var CAPABILITY_CODECS = "codecs";
 var CAPABILITY_LINKS = "links";
 var CAPABILITY_MESSAGES = "messages";
+var CAPABILITY_QUALITY = "quality";
 var CAPABILITY_SPEAKERS = "speakers";
 var DEFAULT_RESUME_WINDOW_MS = 3e4;
 var LOSSY_RATE = 150;
@@ -2371,6 +2372,7 @@ function buildHello(client, opened) {
       CAPABILITY_LINKS,
       CAPABILITY_MESSAGES,
       ...config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : [],
+      ...config.reportsQuality ? [CAPABILITY_QUALITY] : [],
       ...config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : []
     ],
     codecs: config.codecs,
@@ -2473,6 +2475,14 @@ function buildPing(client, link) {
   };
 }
 
+// src/state/quality.ts
+function reportQuality({ activeLink, effects }) {
+  const connection = activeLink?.connection;
+  if (!connection?.pendingQuality) return;
+  effects.push({ session: { type: "qualityReceived", degraded: connection.pendingQuality.participants ?? [] } });
+  connection.pendingQuality = void 0;
+}
+
 // src/state/relay.ts
 var FIRST_DIRECT_DIAL_DELAY_MS = 2e3;
 var DIRECT_DIAL_INTERVAL_MS = 4e3;
@@ -2508,6 +2518,8 @@ function handleLinkMessage(client, link, message) {
     link.pausedTrackIds = message.paused.track_ids;
   } else if (message.speakers) {
     link.connection.speakers = message.speakers.identities;
+  } else if (message.quality) {
+    link.connection.pendingQuality = message.quality;
   } else if (message.layers) {
     link.layerCounts = message.layers.counts;
   } else if (message.new_owner) {
@@ -2657,6 +2669,7 @@ function stepClient(client, now, inputs) {
     selectActiveLink(client);
     reportLayerDemand(client);
     reportSpeakers(client);
+    reportQuality(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
     dialOwnerDirectlyIfDue(client);
@@ -3193,6 +3206,27 @@ var Publications = class {
   }
 };
 
+// src/quality.ts
+var GOOD = Object.freeze({ level: "good" });
+var QualityView = class {
+  #emit;
+  #degraded = /* @__PURE__ */ new Map();
+  constructor(emit) {
+    this.#emit = emit;
+  }
+  getQuality(identity) {
+    return this.#degraded.get(identity) ?? GOOD;
+  }
+  setDegraded(entries) {
+    const previous = this.#degraded;
+    this.#degraded = new Map(entries.map(({ identity, level, cause }) => [identity, { level, cause }]));
+    for (const identity of /* @__PURE__ */ new Set([...previous.keys(), ...this.#degraded.keys()])) {
+      const [before, after] = [previous.get(identity) ?? GOOD, this.getQuality(identity)];
+      if (before.level !== after.level || before.cause !== after.cause) this.#emit("qualityChanged", identity, after);
+    }
+  }
+};
+
 // src/element-watcher.ts
 var DEFAULT_WIDTH = 300;
 var DEFAULT_HEIGHT = 150;
@@ -3671,6 +3705,7 @@ var Session = class extends Emitter {
     findSender: (trackId) => this.#driver?.media.findSender(trackId)
   });
   #messages = new Messages(this.emit, (input) => this.#getActiveDriver("send").queueInput(input));
+  #quality = new QualityView(this.emit);
   /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
   #lifetime = new AbortController();
   #ended = new Promise((resolve) => this.on("ended", resolve));
@@ -3711,6 +3746,10 @@ var Session = class extends Emitter {
   /** Whether the room has a recorder, connected or not. */
   get isRecording() {
     return this.#room.isRecording;
+  }
+  /** Returns the quality of a participant's connection to the room's node. `identity` may be this session's. */
+  getQuality(identity) {
+    return this.#quality.getQuality(identity);
   }
   /** Resolves when the join is saved. Media follows, and the state becomes `connected`. `leave` and `close` cancel it. */
   async join(options) {
@@ -3833,6 +3872,7 @@ var Session = class extends Emitter {
         keepStandby: standby,
         hedgesAudio: standby && hedgedAudio,
         reportsSpeakers: true,
+        reportsQuality: true,
         codecs: listDecodableCodecs(),
         getRandom: Math.random
       },
@@ -3927,6 +3967,8 @@ var Session = class extends Emitter {
         return this.#calls.completeCall(effect.outcome);
       case "paused":
         return this.#room.setPausedTracks(effect.trackIds);
+      case "qualityReceived":
+        return this.#quality.setDegraded(effect.degraded);
       case "speakersChanged":
         return this.#setSpeakers(effect.identities);
       case "layerDemandChanged":
