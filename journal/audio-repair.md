@@ -49,7 +49,7 @@ Three runs of 30 s each, on four cores of a shared machine with a load average o
 | Chromium, 150 ms | 0, 0.05, 0.22% | 0.86, 1.08, 1.31% | 51 to 88 ms |
 | Firefox, 40 ms | 0.11, 0.23, 0.34% | 0.87, 1.14, **14.3%** | 51 to 75 ms |
 
-The run with 14.3% had almost no error correction either, a download between those with and without copies, and a jitter buffer of 8 ms. It was not traced.
+The run with 14.3% had almost no error correction either, a download between those with and without copies, and a jitter buffer of 8 ms. It was not traced. Five more runs of 20 s had 0.9 to 1.5%.
 
 The trigger is the subscriber's reception report, which counts a retransmitted packet as received. A Chromium whose NACKs work therefore gets no copies.
 The copies also hide the loss that they repair, so any loss extends them by 30 s. One report's fraction would be no trigger: a single loss is 2% of a speaker's second, and 40% of a silent microphone's.

@@ -45,7 +45,7 @@ What remains is the slide itself: about 110 kB take 0.9 s on 1 Mbit/s, while the
 
 **The second layer costs frames on a slow CPU.** With one student on a fast link, the screen had 3.9 frames/s; with only the large layer 5.5, and with a small layer of half the size 4.9 (one run of 10 s each).
 In the class of 25, whose browsers shared four cores, Chromium reported a CPU limitation and sent 1.1 to 1.9. The demand is a count from the smallest layer, so the publisher cannot stop that one while everyone takes the large one.
-A set of layers instead of a count would remove this cost, and a third of a camera's uplink in a 1:1 lesson. Its price is a round trip and an encoder start whenever a subscriber must move down. It is not built.
+A set of layers instead of a count would remove this cost, and a third of a camera's uplink in a 1:1 lesson. Its price is a round trip and an encoder start whenever a subscriber must move down. It was [built later](layer-omission.md).
 
 ## Failover
 

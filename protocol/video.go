@@ -50,4 +50,7 @@ type Layers struct {
 	// Counts maps a track id to the number of layers to encode, from the smallest. It is at least 1. A track that
 	// is absent keeps its count, which is initially all of its layers.
 	Counts map[string]int `json:"counts"`
+	// Omitted has, for a track of Counts, the bit 1 << index of each layer within its count that nobody needs. The
+	// publisher may stop those too.
+	Omitted map[string]uint8 `json:"omitted,omitempty"`
 }

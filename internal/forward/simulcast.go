@@ -3,19 +3,21 @@ package forward
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // headerBytes is the size of a packet's IPv4, UDP, RTP and SRTP overhead on a downlink.
 const headerBytes = 64
 
-// DemandHandler takes the number of layers that subscribers need of each simulcast track of a transport, by track id,
-// whenever one changes. It must not block.
-type DemandHandler func(transportID uint64, layerCounts map[string]int)
+// DemandHandler takes the layers that subscribers need of the simulcast tracks of a transport, whenever they change.
+// It must not block.
+type DemandHandler func(transportID uint64, demand protocol.Layers)
 
 // SetDemandHandler must precede the first table with a simulcast uplink.
 func (r *Room) SetDemandHandler(handle DemandHandler) { r.demandHandler.Store(&handle) }
@@ -30,6 +32,7 @@ type simulcast struct {
 	order      layers.Order
 	monitor    layers.Monitor
 	demand     layers.Demand
+	omission   layers.Omission
 }
 
 type simulcastConfig struct {
@@ -37,6 +40,8 @@ type simulcastConfig struct {
 	codec       codec.Codec
 	layerCount  uint8
 	isScreen    bool
+	// canOmit is true for a publisher that names its layers by RID, as a browser does. The Go SDK follows only the count.
+	canOmit bool
 }
 
 // reconcileSimulcasts runs before the peers open the streams of next.
@@ -45,7 +50,7 @@ func (r *router) reconcileSimulcasts(next table.Table) {
 	for index := range next.Transports {
 		for _, entry := range next.Transports[index].Uplinks {
 			if entry.LayerCount > 0 {
-				configs[entry.TrackID] = simulcastConfig{next.Transports[index].ID, entry.Codec, entry.LayerCount, entry.Screen}
+				configs[entry.TrackID] = simulcastConfig{next.Transports[index].ID, entry.Codec, entry.LayerCount, entry.Screen, entry.Label.RID != ""}
 			}
 		}
 	}
@@ -227,7 +232,8 @@ func (r *router) updateLayerDemand() {
 			continue
 		}
 		s.monitor.AdvanceTime(r.now)
-		if s.demand.UpdateCount(r.now, s.findNeededLayer(), s.monitor.Layers) && !slices.Contains(changedTransportIDs, s.transportID) {
+		hasNewCount, hasNewOmission := s.demand.UpdateCount(r.now, s.findNeededLayer(), s.monitor.Layers), s.updateOmission(r.now)
+		if (hasNewCount || hasNewOmission) && !slices.Contains(changedTransportIDs, s.transportID) {
 			changedTransportIDs = append(changedTransportIDs, s.transportID)
 		}
 	}
@@ -247,14 +253,40 @@ func (s *simulcast) findNeededLayer() (layer uint8) {
 	return layer
 }
 
+// updateOmission keeps every layer for a limited link, which may need a smaller one at any time. It also keeps a camera's
+// smallest layer: with only one active layer, Chromium adapts that layer's resolution instead of stopping it.
+func (s *simulcast) updateOmission(now time.Time) (hasChanged bool) {
+	if !s.canOmit {
+		return false
+	}
+	needed, largestUsed := layers.Set(0), uint8(0)
+	if !s.isScreen {
+		needed = 1
+	}
+	for _, t := range s.tracks {
+		for _, d := range t.downlinks {
+			if d.peer.isActive && !d.preference.Hidden && d.peer.session.Estimator.IsLimited() {
+				needed = layers.AllLayers
+			} else if d.peer.isActive && !d.isPaused {
+				needed, largestUsed = needed|1<<t.layer|1<<d.level.Spatial|1<<d.demand, max(largestUsed, t.layer)
+			}
+		}
+	}
+	hasChanged = s.omission.Update(now, needed, largestUsed, s.monitor.Layers)
+	s.monitor.SetOmitted(now, s.omission.GetOmitted())
+	return hasChanged
+}
+
 func (r *router) announceLayerDemand(transportID uint64) {
-	layerCounts := map[string]int{}
+	demand := protocol.Layers{Counts: map[string]int{}, Omitted: map[string]uint8{}}
 	for trackID, s := range r.simulcasts {
 		if count := s.demand.GetCount(); s.transportID == transportID && count > 0 {
-			layerCounts[trackID] = count
+			if demand.Counts[trackID] = count; s.omission.GetOmitted() != 0 {
+				demand.Omitted[trackID] = uint8(s.omission.GetOmitted())
+			}
 		}
 	}
 	if handle := r.room.demandHandler.Load(); handle != nil {
-		(*handle)(transportID, layerCounts)
+		(*handle)(transportID, demand)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 	"github.com/wovenleaf/rsfu/internal/rtc/vp8test"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 const (
@@ -30,7 +31,9 @@ type simulcastRoom struct {
 	layers    [table.MaxLayers]browserLayer
 	// demand is the last announced count. The publisher sends that many layers, up to maxLayerCount.
 	demand, maxLayerCount int
-	subscribers           []*layerSubscriber
+	// omitted are the layers within that count that it does not send.
+	omitted     uint8
+	subscribers []*layerSubscriber
 	// lastDatagram is the publisher's.
 	lastDatagram []byte
 }
@@ -65,7 +68,9 @@ func newSimulcastRoom(t *testing.T, maxHeights ...uint16) *simulcastRoom {
 // newSimulcastRoomWithOrder lists each layer, from the smallest, at its element of sdpIndexes.
 func newSimulcastRoomWithOrder(t *testing.T, sdpIndexes [table.MaxLayers]uint8, maxHeights ...uint16) *simulcastRoom {
 	r := &simulcastRoom{steppedRoom: newSteppedRoom(t, 1+len(maxHeights)), publisher: createStandardContext(t), demand: 3, maxLayerCount: 3}
-	r.SetDemandHandler(func(_ uint64, layerCounts map[string]int) { r.demand = layerCounts[camera] })
+	r.SetDemandHandler(func(_ uint64, demand protocol.Layers) {
+		r.demand, r.omitted = demand.Counts[camera], demand.Omitted[camera]
+	})
 	r.entries[0] = table.Transport{}
 	for layer, rid := range layerRIDs {
 		r.layers[layer] = browserLayer{ssrc: uint32(50 + layer), sequenceNumber: 1000, hasLabel: true}
@@ -99,7 +104,7 @@ func (r *simulcastRoom) sendFrames(duration time.Duration) {
 	for range duration / frameInterval {
 		for index := range r.layers {
 			layer, wasSending := &r.layers[index], r.layers[index].isSending
-			if layer.isSending = index < min(r.demand, r.maxLayerCount); layer.isSending {
+			if layer.isSending = index < min(r.demand, r.maxLayerCount) && (r.omitted&(1<<index) == 0 || index == r.maxLayerCount-1); layer.isSending {
 				timestamp := uint32(index)<<30 + uint32(r.now.UnixMilli()*90)
 				for _, packet := range layer.encoder.EncodeFrame(timestamp, layer.needsKeyframe || !wasSending, 1+index, 400) {
 					r.sendPacket(index, packet)

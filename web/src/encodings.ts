@@ -8,8 +8,14 @@ export interface OutgoingTrack {
   kind: TrackKind;
   /** The application's limit for all layers together. */
   maxKbps?: number;
-  /** How many layers subscribers need, from the smallest. The default is all. */
-  layerDemand?: number;
+  /** The default is all layers. */
+  layerDemand?: LayerDemand;
+}
+
+/** Subscribers need `layerCount` layers from the smallest, except those whose bit `1 << index` is in `omitted`. */
+export interface LayerDemand {
+  layerCount: number;
+  omitted: number;
 }
 
 export interface Size {
@@ -36,7 +42,8 @@ const MIN_CAMERA_BITRATE = 100_000;
 /** Both layers of a screen have its full resolution, which keeps text readable. The first one fits a link of 1 Mbit/s. */
 const SCREEN_LAYERS: Layer[] = [
   { scaleResolutionDownBy: 1, maxBitrate: 500_000, maxFramerate: 5 },
-  { scaleResolutionDownBy: 1, maxBitrate: 2_500_000 },
+  // Without its own `maxFramerate`, Chromium gives this layer that of the first.
+  { scaleResolutionDownBy: 1, maxBitrate: 2_500_000, maxFramerate: 30 },
 ];
 /** The largest layer is not encoded if the application's limit leaves it less than this fraction of its bitrate. */
 const MIN_BITRATE_SHARE = 0.4;
@@ -50,6 +57,12 @@ export function listRids(kind: TrackKind): string[] {
 export function planLayers({ kind, maxKbps }: OutgoingTrack, size: Size, encodingCount: number): Layer[] {
   const layers = listFullLayers(kind, size).slice(-encodingCount);
   return maxKbps === undefined ? layers : limitLayers(layers, 1000 * maxKbps);
+}
+
+/** The largest of `plannedCount` layers is never omitted, because the node may not know yet that a larger one has ended. */
+export function isLayerNeeded(index: number, plannedCount: number, demand: LayerDemand | undefined): boolean {
+  const largestIndex = Math.min(plannedCount, demand?.layerCount ?? Infinity) - 1;
+  return index === largestIndex || (index < largestIndex && ((demand?.omitted ?? 0) & (1 << index)) === 0);
 }
 
 function listFullLayers(kind: TrackKind, { width = 0, height = 0 }: Size): Layer[] {

@@ -1,7 +1,7 @@
 /** The session's own tracks: which are published, which are muted, and thus which sources are sent. */
 
 import type { Emit } from "./emitter.js";
-import type { OutgoingTrack } from "./encodings.js";
+import type { LayerDemand, OutgoingTrack } from "./encodings.js";
 import { RsfuError } from "./error.js";
 import { describeTrack, isSourcePending, type LocalTrack, setPublisher } from "./local-track.js";
 import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
@@ -40,7 +40,7 @@ export class Publications {
   readonly #pendingUnmutes = new Map<LocalTrack, { restored: { isEnabled: boolean } }>();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
   readonly #withdrawals = new WeakMap<LocalTrack, Promise<void>>();
-  #layerDemands = new WeakMap<LocalTrack, number>();
+  #layerDemands = new WeakMap<LocalTrack, LayerDemand>();
   /** The result of `#describeSettings` at the last poll. */
   #routedSettings = "";
 
@@ -139,9 +139,9 @@ export class Publications {
     return JSON.stringify(settings, ["width", "height", "maxKbps"]);
   }
 
-  setLayerDemand(trackId: string, layerCount: number): void {
+  setLayerDemand(trackId: string, { layerCount, omitted }: LayerDemand): void {
     const track = this.#tracks.get(trackId);
-    if (track) this.#layerDemands.set(track, layerCount);
+    if (track) this.#layerDemands.set(track, { layerCount, omitted });
     this.routeSources();
   }
 

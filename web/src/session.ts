@@ -381,7 +381,7 @@ export class Session extends Emitter<SessionEvents> {
       case "speakersChanged":
         return this.#setSpeakers(effect.identities);
       case "layerDemandChanged":
-        return this.#publications.setLayerDemand(effect.trackId, effect.layerCount);
+        return this.#publications.setLayerDemand(effect.trackId, effect);
       case "trackRejected":
         this.emit("warning", new Error(`track ${effect.trackId} was rejected: ${effect.reason}`));
         return this.#publications.withdrawTrack(effect.trackId);

@@ -1,7 +1,7 @@
 /** The driver of one sending section. */
 
 import { getCodec } from "./codecs.js";
-import { listRids, type OutgoingTrack, planLayers } from "./encodings.js";
+import { isLayerNeeded, listRids, type OutgoingTrack, planLayers } from "./encodings.js";
 import { isFirefox } from "./firefox.js";
 import { type Codec, getMediaKind, type TrackInfo, type TrackKind } from "./protocol.js";
 
@@ -34,8 +34,8 @@ export class Uplink {
   readonly #codec: Codec;
   readonly #rids: string[];
   #track?: OutgoingTrack;
-  /** The number of active encodings in the last parameters. */
-  #activeCount = 0;
+  /** Tells which encodings were active in the last parameters. */
+  #activeFlags: (boolean | undefined)[] = [];
   #attachedSource: MediaStreamTrack | null = null;
   #isActive = false;
   #holdsResolution = false;
@@ -60,7 +60,7 @@ export class Uplink {
 
   /** Marks the inactive layers as paused in a node's `section`. Chromium would otherwise start them with each description. */
   pauseInactiveLayers(section: string): string {
-    const layers = this.#rids.map((rid, index) => (index < this.#activeCount ? rid : `~${rid}`));
+    const layers = this.#rids.map((rid, index) => (this.#activeFlags[index] ? rid : `~${rid}`));
     return isFirefox() ? section : section.replace(/^a=simulcast:recv \S+/m, `a=simulcast:recv ${layers.join(";")}`);
   }
 
@@ -137,12 +137,10 @@ export class Uplink {
         const { scaleResolutionDownBy, maxBitrate, maxFramerate } = layers[index] ?? layers.at(-1) ?? {};
         Object.assign(encoding, { scaleResolutionDownBy, maxBitrate, maxFramerate });
       }
-      const isNeeded = layers
-        ? index < Math.min(layers.length, track.layerDemand ?? Infinity)
-        : index === 0 || encoding.active === true;
+      const isNeeded = layers ? isLayerNeeded(index, layers.length, track.layerDemand) : index === 0 || encoding.active === true;
       encoding.active = this.#isActive && isNeeded;
     }
-    this.#activeCount = encodings.filter(({ active }) => active).length;
+    this.#activeFlags = encodings.map(({ active }) => active);
     parameters.degradationPreference = this.#holdsResolution || track?.kind === "screen" ? "maintain-resolution" : undefined;
     return describeParameters() !== previous;
   }

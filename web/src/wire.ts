@@ -198,6 +198,7 @@ export interface Paused {
 
 export interface Layers {
   counts: Record<string, number>;
+  omitted?: Record<string, number>;
 }
 
 export interface Speakers {

@@ -8,25 +8,24 @@ import (
 // capabilities is the value of protocol.Welcome.Capabilities.
 var capabilities = []string{protocol.CapabilityLayers, protocol.CapabilityPreviousCredentials, protocol.CapabilityAudioCopies}
 
-// LayerDemand reports how many layers of a table.Transport's simulcast tracks the forwarding engine needs.
+// LayerDemand reports which layers of a table.Transport's simulcast tracks the forwarding engine needs.
 type LayerDemand struct {
 	TransportID uint64
-	// Counts is protocol.Layers.Counts.
-	Counts map[string]int
+	Layers      protocol.Layers
 }
 
 func (input LayerDemand) applyTo(r *Replica) {
 	for _, session := range r.sessions {
 		if transport := session.transport; transport != nil && uint64(transport.connection) == input.TransportID {
-			transport.layerCounts = input.Counts
+			transport.layerDemand = input.Layers
 			r.sendLayers(session)
 		}
 	}
 }
 
 func (r *Replica) sendLayers(session *session) {
-	if counts := session.transport.layerCounts; len(counts) > 0 {
-		r.sendToSession(session, protocol.ServerMessage{Layers: &protocol.Layers{Counts: counts}})
+	if demand := session.transport.layerDemand; len(demand.Counts) > 0 {
+		r.sendToSession(session, protocol.ServerMessage{Layers: &demand})
 	}
 }
 

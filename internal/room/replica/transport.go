@@ -28,7 +28,7 @@ type transport struct {
 	pausedTrackIDs []string
 	linkLimit      float64
 	inheritedLimit table.InheritedLimit
-	layerCounts    map[string]int
+	layerDemand    protocol.Layers
 	// needsOffer has been set since intentChangedAt.
 	needsOffer      bool
 	intentChangedAt time.Duration

@@ -57,6 +57,7 @@ type Monitor struct {
 	states       [table.MaxLayers]layerState
 	stallTimeout time.Duration
 	isScreen     bool
+	omitted      Set
 	// interframeAt is the time of the last packet that was not part of a keyframe.
 	receivedAt, interframeAt time.Time
 }
@@ -87,8 +88,10 @@ func NewMonitor(layerCount int, isScreen bool) Monitor {
 // HasStarted reports whether any packet has arrived.
 func (m *Monitor) HasStarted() bool { return !m.receivedAt.IsZero() }
 
-// IsStalled reports whether the publisher sends other layers, but not this one.
-func (m *Monitor) IsStalled(spatial uint8) bool { return m.states[spatial].isStalled }
+// IsStalled reports whether the publisher sends other layers, but not this one, or has been told to.
+func (m *Monitor) IsStalled(spatial uint8) bool {
+	return m.states[spatial].isStalled || m.omitted.Contains(spatial)
+}
 
 // AddSample records a packet that arrived at now.
 func (m *Monitor) AddSample(now time.Time, sample Sample) {
@@ -132,7 +135,7 @@ func (m *Monitor) measureBurst(sample Sample) {
 // AdvanceTime lowers the bitrates of a track that sends nothing, such as a static screen.
 func (m *Monitor) AdvanceTime(now time.Time) {
 	for spatial, layer := range m.Layers {
-		if layer.IsLive && now.Sub(m.receivedAt) >= idleTimeout && now.Sub(m.states[spatial].windowStartedAt) >= idleTimeout {
+		if layer.IsLive && !m.omitted.Contains(uint8(spatial)) && now.Sub(m.receivedAt) >= idleTimeout && now.Sub(m.states[spatial].windowStartedAt) >= idleTimeout {
 			m.closeWindow(now, spatial)
 		}
 	}
@@ -144,7 +147,7 @@ func (m *Monitor) detectStalls(now time.Time) {
 	wasSilent := now.Sub(m.interframeAt) >= m.stallTimeout
 	m.interframeAt = now
 	for spatial := range m.Layers {
-		if state := &m.states[spatial]; state.missedAt.IsZero() || wasSilent {
+		if state := &m.states[spatial]; state.missedAt.IsZero() || wasSilent || m.omitted.Contains(uint8(spatial)) {
 			state.missedAt = now
 		} else if now.Sub(state.missedAt) >= m.stallTimeout {
 			state.isStalled, m.Layers[spatial].IsLive = true, false

@@ -92,8 +92,8 @@ func (d *roomDriver) runReplica() (err error) {
 	})
 	d.media.SetSpeakerHandler(func(transportIDs []uint64) { d.deliver(replica.Speakers{TransportIDs: transportIDs}) })
 	d.media.SetQualityHandler(func(ratings map[uint64]quality.Rating) { d.deliver(replica.Quality{Ratings: ratings}) })
-	d.media.SetDemandHandler(func(transportID uint64, layerCounts map[string]int) {
-		d.deliver(replica.LayerDemand{TransportID: transportID, Counts: layerCounts})
+	d.media.SetDemandHandler(func(transportID uint64, demand protocol.Layers) {
+		d.deliver(replica.LayerDemand{TransportID: transportID, Layers: demand})
 	})
 	config := d.node.config
 	return d.stepUntilStopped(replica.New(replica.Config{

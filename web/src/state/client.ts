@@ -7,6 +7,7 @@
  * `getNextTimeout`, and carries out the returned effects in order. All times are in milliseconds.
  */
 
+import type { LayerDemand } from "../encodings.js";
 import type { Codec, Join, Preferences, ServerMessage, Welcome } from "../protocol.js";
 import { selectActiveLink } from "./activation.js";
 import { type Attempt, findAttempt } from "./attempt.js";
@@ -99,7 +100,7 @@ export interface Client {
   /** This and the following fields are the last ones that were reported. */
   selection: TransportSelection;
   pausedTrackIds: string[];
-  layerDemand: Map<string, number>;
+  layerDemand: Map<string, LayerDemand>;
   speakers: string[];
 }
 

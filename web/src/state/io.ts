@@ -1,5 +1,6 @@
 /** The inputs and effects of the state machine. A connection is identified by its generation. */
 
+import type { LayerDemand } from "../encodings.js";
 import type { NegotiationOutput } from "../negotiator.js";
 import type {
   Change,
@@ -84,7 +85,7 @@ export type SessionEffect =
   | { type: "historyRead"; page: HistoryPage }
   | { type: "paused"; trackIds: string[] }
   // Subscribers need only the `layerCount` smallest layers of the track.
-  | { type: "layerDemandChanged"; trackId: string; layerCount: number }
+  | ({ type: "layerDemandChanged"; trackId: string } & LayerDemand)
   | { type: "qualityReceived"; degraded: ParticipantQuality[] }
   | { type: "speakersChanged"; identities: string[] }
   | { type: "trackRejected"; trackId: string; reason: string }

@@ -1,4 +1,4 @@
-/** Sends the subscriber's preferences to every replica, and reports how many layers the active one needs. */
+/** Sends the subscriber's preferences to every replica, and reports which layers the active one needs. */
 
 import { getMediaKind, MAX_LAYERS } from "../protocol.js";
 import type { Client } from "./client.js";
@@ -25,15 +25,18 @@ export function sendPreferencesIfDue(client: Client, link: OpenLink): void {
   sendOnLink(client, link, { preferences });
 }
 
-/** A track keeps its count, which is initially `MAX_LAYERS`, until the replica of the link to send on names it. */
+/** A track keeps its demand, which is initially all layers, until the replica of the link to send on names it. */
 export function reportLayerDemand(client: Client): void {
-  const previousCounts = client.layerDemand;
+  const previousDemands = client.layerDemand;
+  const { counts, omitted } = client.activeLink?.layers ?? {};
   client.layerDemand = new Map();
   for (const { id: trackId, kind } of listIntendedTracks(client)) {
     if (getMediaKind(kind) !== "video") continue;
-    const previousCount = previousCounts.get(trackId) ?? MAX_LAYERS;
-    const layerCount = Math.min(client.activeLink?.layerCounts?.[trackId] ?? previousCount, MAX_LAYERS);
-    client.layerDemand.set(trackId, layerCount);
-    if (layerCount !== previousCount) client.effects.push({ session: { type: "layerDemandChanged", trackId, layerCount } });
+    const previous = previousDemands.get(trackId) ?? { layerCount: MAX_LAYERS, omitted: 0 };
+    const count = counts?.[trackId];
+    const demand = count === undefined ? previous : { layerCount: Math.min(count, MAX_LAYERS), omitted: omitted?.[trackId] ?? 0 };
+    client.layerDemand.set(trackId, demand);
+    if (demand.layerCount === previous.layerCount && demand.omitted === previous.omitted) continue;
+    client.effects.push({ session: { type: "layerDemandChanged", trackId, ...demand } });
   }
 }

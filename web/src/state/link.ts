@@ -1,6 +1,6 @@
 /** A link is the client's connection and transport to one replica of the room. There is one per node URL. */
 
-import type { Activation, ClientMessage, NodeInfo, Preferences, Quality } from "../protocol.js";
+import type { Activation, ClientMessage, NodeInfo, Preferences, Quality, Layers } from "../protocol.js";
 import type { Client } from "./client.js";
 import { getExpectedStandbyUrl, scheduleStandby } from "./standby.js";
 import { FIRST_RETRY_DELAY_MS } from "./timers.js";
@@ -15,7 +15,7 @@ export interface Link {
   activation: Activation;
   pausedTrackIds: string[];
   /** The counts of the replica's last `layers` message, by track id. */
-  layerCounts?: Record<string, number>;
+  layers?: Layers;
   usedAt: number;
   /** Its node has `CAPABILITY_AUDIO_COPIES`. Any other one would forward a copy as it does an original. */
   takesAudioCopies?: boolean;

@@ -46,7 +46,7 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
   } else if (message.quality) {
     link.connection.pendingQuality = message.quality;
   } else if (message.layers) {
-    link.layerCounts = message.layers.counts;
+    link.layers = message.layers;
   } else if (message.new_owner) {
     handleNewOwner(client, message.new_owner);
   } else if (message.redirect) {

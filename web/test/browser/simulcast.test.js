@@ -66,7 +66,10 @@ test("a camera's layers follow the size and the visibility of the subscriber's e
   await waitForHeight(student, 180);
   // Without a style, the element has the size of the video, which must not limit the video.
   await student.setVideoStyle("");
-  await waitForHeight(student, 720);
+  await Promise.all([waitForHeight(student, 720), waitForRids(tutor, "q,f")]);
+  // The middle layer has stopped, and starts again.
+  await student.setVideoStyle("width: 640px");
+  await Promise.all([waitForHeight(student, 360), waitForRids(tutor, "q,h")]);
   for (const participant of [tutor, student]) await participant.assertContinuity();
 });
 
@@ -90,7 +93,7 @@ test("the layer and the demand hold through a crash, a drain and a change of add
 
 test("maxKbps and a change of the source's size choose the layers", async () => {
   const [tutor, student] = await joinLesson("width: 1280px");
-  await waitForRids(tutor, "q,h,f");
+  await waitForRids(tutor, "q,f");
   await tutor.page.evaluate(() => (application.localTracks.video.maxKbps = 500));
   await Promise.all([waitForRids(tutor, "q,h"), waitForHeight(student, 360)]);
   await tutor.page.evaluate((isFirefox) => {

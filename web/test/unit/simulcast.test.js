@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
-import { planLayers } from "../../dist/src/encodings.js";
+import { isLayerNeeded, planLayers } from "../../dist/src/encodings.js";
 import { LocalTrack } from "../../dist/src/index.js";
 import { buildPreferences } from "../../dist/src/preferences.js";
 
@@ -18,6 +18,21 @@ test("a camera has as many layers as its size allows, and the last has the full 
   assert.equal(describeLayers(camera, 640, 360), "180:150 360:463");
   assert.equal(describeLayers(camera, 160, 120), "120:100");
   assert.equal(describeLayers(camera, 1280, 720, 1), "720:1427", "the node has answered without simulcast");
+});
+
+test("each layer of a screen has its own frame rate", () => {
+  assert.deepEqual(
+    planLayers({ kind: "screen" }, {}, 2).map(({ maxFramerate }) => maxFramerate),
+    [5, 30],
+  );
+});
+
+test("a layer is encoded if it is within the demand and not omitted, or the largest that the source allows", () => {
+  const listNeeded = (plannedCount, demand) => [0, 1, 2].filter((index) => isLayerNeeded(index, plannedCount, demand));
+  assert.deepEqual(listNeeded(3, undefined), [0, 1, 2]);
+  assert.deepEqual(listNeeded(3, { layerCount: 2, omitted: 0 }), [0, 1]);
+  assert.deepEqual(listNeeded(3, { layerCount: 3, omitted: 0b10 }), [0, 2]);
+  assert.deepEqual(listNeeded(2, { layerCount: 3, omitted: 0b10 }), [0, 1]);
 });
 
 test("maxKbps limits the sum of the layers", () => {

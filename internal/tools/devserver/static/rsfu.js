@@ -641,7 +641,8 @@ var BITRATE_EXPONENT = 0.8125;
 var MIN_CAMERA_BITRATE = 1e5;
 var SCREEN_LAYERS = [
   { scaleResolutionDownBy: 1, maxBitrate: 5e5, maxFramerate: 5 },
-  { scaleResolutionDownBy: 1, maxBitrate: 25e5 }
+  // Without its own `maxFramerate`, Chromium gives this layer that of the first.
+  { scaleResolutionDownBy: 1, maxBitrate: 25e5, maxFramerate: 30 }
 ];
 var MIN_BITRATE_SHARE = 0.4;
 function listRids(kind) {
@@ -650,6 +651,10 @@ function listRids(kind) {
 function planLayers({ kind, maxKbps }, size, encodingCount) {
   const layers = listFullLayers(kind, size).slice(-encodingCount);
   return maxKbps === void 0 ? layers : limitLayers(layers, 1e3 * maxKbps);
+}
+function isLayerNeeded(index, plannedCount, demand) {
+  const largestIndex = Math.min(plannedCount, demand?.layerCount ?? Infinity) - 1;
+  return index === largestIndex || index < largestIndex && ((demand?.omitted ?? 0) & 1 << index) === 0;
 }
 function listFullLayers(kind, { width = 0, height = 0 }) {
   if (kind === "screen") return SCREEN_LAYERS;
@@ -684,8 +689,8 @@ var Uplink = class {
   #codec;
   #rids;
   #track;
-  /** The number of active encodings in the last parameters. */
-  #activeCount = 0;
+  /** Tells which encodings were active in the last parameters. */
+  #activeFlags = [];
   #attachedSource = null;
   #isActive = false;
   #holdsResolution = false;
@@ -707,7 +712,7 @@ var Uplink = class {
   }
   /** Marks the inactive layers as paused in a node's `section`. Chromium would otherwise start them with each description. */
   pauseInactiveLayers(section) {
-    const layers = this.#rids.map((rid, index) => index < this.#activeCount ? rid : `~${rid}`);
+    const layers = this.#rids.map((rid, index) => this.#activeFlags[index] ? rid : `~${rid}`);
     return isFirefox() ? section : section.replace(/^a=simulcast:recv \S+/m, `a=simulcast:recv ${layers.join(";")}`);
   }
   get kind() {
@@ -773,10 +778,10 @@ var Uplink = class {
         const { scaleResolutionDownBy, maxBitrate, maxFramerate } = layers[index] ?? layers.at(-1) ?? {};
         Object.assign(encoding, { scaleResolutionDownBy, maxBitrate, maxFramerate });
       }
-      const isNeeded = layers ? index < Math.min(layers.length, track.layerDemand ?? Infinity) : index === 0 || encoding.active === true;
+      const isNeeded = layers ? isLayerNeeded(index, layers.length, track.layerDemand) : index === 0 || encoding.active === true;
       encoding.active = this.#isActive && isNeeded;
     }
-    this.#activeCount = encodings.filter(({ active }) => active).length;
+    this.#activeFlags = encodings.map(({ active }) => active);
     parameters.degradationPreference = this.#holdsResolution || track?.kind === "screen" ? "maintain-resolution" : void 0;
     return describeParameters() !== previous;
   }
@@ -2308,14 +2313,17 @@ function sendPreferencesIfDue(client, link) {
   sendOnLink(client, link, { preferences });
 }
 function reportLayerDemand(client) {
-  const previousCounts = client.layerDemand;
+  const previousDemands = client.layerDemand;
+  const { counts, omitted } = client.activeLink?.layers ?? {};
   client.layerDemand = /* @__PURE__ */ new Map();
   for (const { id: trackId, kind } of listIntendedTracks(client)) {
     if (getMediaKind(kind) !== "video") continue;
-    const previousCount = previousCounts.get(trackId) ?? MAX_LAYERS;
-    const layerCount = Math.min(client.activeLink?.layerCounts?.[trackId] ?? previousCount, MAX_LAYERS);
-    client.layerDemand.set(trackId, layerCount);
-    if (layerCount !== previousCount) client.effects.push({ session: { type: "layerDemandChanged", trackId, layerCount } });
+    const previous = previousDemands.get(trackId) ?? { layerCount: MAX_LAYERS, omitted: 0 };
+    const count = counts?.[trackId];
+    const demand = count === void 0 ? previous : { layerCount: Math.min(count, MAX_LAYERS), omitted: omitted?.[trackId] ?? 0 };
+    client.layerDemand.set(trackId, demand);
+    if (demand.layerCount === previous.layerCount && demand.omitted === previous.omitted) continue;
+    client.effects.push({ session: { type: "layerDemandChanged", trackId, ...demand } });
   }
 }
 
@@ -2521,7 +2529,7 @@ function handleLinkMessage(client, link, message) {
   } else if (message.quality) {
     link.connection.pendingQuality = message.quality;
   } else if (message.layers) {
-    link.layerCounts = message.layers.counts;
+    link.layers = message.layers;
   } else if (message.new_owner) {
     handleNewOwner(client, message.new_owner);
   } else if (message.redirect) {
@@ -3102,9 +3110,9 @@ var Publications = class {
     const settings = [...this.#tracks.values()].map(({ source, maxKbps }) => ({ ...source.getSettings(), maxKbps }));
     return JSON.stringify(settings, ["width", "height", "maxKbps"]);
   }
-  setLayerDemand(trackId, layerCount) {
+  setLayerDemand(trackId, { layerCount, omitted }) {
     const track = this.#tracks.get(trackId);
-    if (track) this.#layerDemands.set(track, layerCount);
+    if (track) this.#layerDemands.set(track, { layerCount, omitted });
     this.routeSources();
   }
   /** Removes a track without a request. */
@@ -3972,7 +3980,7 @@ var Session = class extends Emitter {
       case "speakersChanged":
         return this.#setSpeakers(effect.identities);
       case "layerDemandChanged":
-        return this.#publications.setLayerDemand(effect.trackId, effect.layerCount);
+        return this.#publications.setLayerDemand(effect.trackId, effect);
       case "trackRejected":
         this.emit("warning", new Error(`track ${effect.trackId} was rejected: ${effect.reason}`));
         return this.#publications.withdrawTrack(effect.trackId);
