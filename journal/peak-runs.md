@@ -38,3 +38,8 @@ Every acknowledged change and message survived. The median node used 1.8 cores b
 **Wrong guesses.** I expected stalling hosts to do the most harm. Hosts that lost 20 to 39% of their CPU time were slow, but caused only two or three false suspicions.
 I also took the workload for constant. Its random changes open muted microphones, so it grows from 7.7 to about 12 million packets a second by the time that the zone is lost.
 That is more than 40 of these links carry, so this test cannot be passed without shedding. The run of 22e1635 had the same growth.
+
+## Run 2: shedding, measured load and the relay
+
+**Question.** The node's overload controller, learned link capacities, evenly spread standbys and the relay each pass on one machine, with an emulated link of a fixed rate.
+Do they work together on 60 real links, whose rate varies with their hosts, and what limits the restore time then? The changes are now undone after 3 s, so the load stays at the stated 7.7 million packets a second.
