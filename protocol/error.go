@@ -12,7 +12,7 @@ type ErrorCode string
 const (
 	// CodeRetry means that the outcome is unknown: send the same Hello or request id again.
 	CodeRetry ErrorCode = "retry"
-	// CodeNoCapacity refuses the first join of a room. The other nodes would too, so the client waits before it tries any.
+	// CodeNoCapacity refuses a join for load. Another node would not admit it either, so the client waits before it tries any.
 	CodeNoCapacity ErrorCode = "no_capacity"
 	// CodeTransportFailed means that the node discarded the transport: resume with a new one.
 	CodeTransportFailed ErrorCode = "transport_failed"

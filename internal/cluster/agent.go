@@ -13,9 +13,9 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/cluster/budget"
 	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/cluster/permit"
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -57,9 +57,7 @@ type Agent struct {
 	peers      []*nodeEntry
 	peersByURL map[string]*nodeEntry
 	// partners are the peers from which standbys are drawn.
-	partners []*nodeEntry
-	// rebalanceAt is the earliest time at which rebalancing may continue.
-	rebalanceAt         time.Duration
+	partners            []*nodeEntry
 	record              poll // writes of the node's own record
 	writtenRecord       store.NodeRecord
 	recordWrittenAt     time.Duration
@@ -101,18 +99,18 @@ type Agent struct {
 	// pendingLoad is that of the claims in flight.
 	pendingLoad int64
 	meter       *capacity.Meter
+	joins       capacity.JoinPacer
 	// sampledAt is the last UsageSample.Uptime.
 	sampledAt time.Duration
 	// standbyShares has, by URL, the load that each other node inherits if this one fails.
 	standbyShares map[string]int64
 	overloaded    bool
 
-	budget *budget.Budget
-	moves  map[string]*move // by the name of a running room
+	planner *planner.Planner
+	moves   map[string]*move // by the name of a running room
 	// handovers are the requests of this Step, one per target and reason.
-	handovers      []SendHandover
-	drain          drainState
-	rebalanceRound int64
+	handovers []SendHandover
+	drain     drainState
 
 	effects []Effect
 }
@@ -122,8 +120,8 @@ func New(config Config) *Agent {
 	return &Agent{
 		self: config.Node, config: config, directory: newDirectory(), feedTargets: map[string]*feedTarget{},
 		replicas: map[string]*localReplica{}, pendingReplicas: map[string]*localReplica{},
-		meter:  capacity.NewMeter(capacity.Limits{Capacity: config.Capacity, LinkPacketRate: config.LinkPacketRate, LinkBitrate: config.LinkBitrate}),
-		budget: budget.New(), links: newLinkPacer(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
+		meter:   capacity.NewMeter(capacity.Limits{Capacity: config.Capacity, LinkPacketRate: config.LinkPacketRate, LinkBitrate: config.LinkBitrate}),
+		planner: planner.New(), joins: capacity.NewJoinPacer(), links: newLinkPacer(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
 		failures: map[string]roomFailure{}, relays: newRelayState(config.MediaAddresses),
 		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
@@ -134,8 +132,7 @@ func New(config Config) *Agent {
 // Step handles inputs in order, and then whatever is due at the time now.
 func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	a.now = now
-	uptime, gap := a.clock.Advance(now)
-	a.uptime = uptime
+	a.uptime, _ = a.clock.Advance(now)
 	a.stalls.recordStep(now)
 	for _, input := range inputs {
 		input.applyTo(a)
@@ -150,6 +147,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.advanceReplicas()
 		a.advanceRoutes()
 		a.investigateSuspects()
+		a.readLeasesOfSilentPartners()
 		a.detectIsolation()
 		a.publishStatus()
 		a.extendPermit()
@@ -160,11 +158,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		a.sendFeeds()
 		a.drainRooms()
 		a.expireMoves()
-		if gap >= minStallDuration {
-			a.evacuateRooms()
-		}
-		a.moveRelayedRooms()
-		a.rebalanceRooms()
+		a.planMoves()
 		a.sendHandovers()
 	}
 	effects := a.effects

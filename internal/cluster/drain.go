@@ -121,7 +121,7 @@ func (p drainPlan) predictUtilization(node *nodeEntry, roomLoad int64) float64 {
 
 func (p drainPlan) staysBalanced(node *nodeEntry, roomLoad int64) bool {
 	limit := max(drainFillRatio*p.meanUtilization, p.meanUtilization+node.getUtilization(significantLoad))
-	return p.predictUtilization(node, roomLoad) <= min(limit, 1)
+	return p.predictUtilization(node, roomLoad) <= limit && node.hasCapacityFor(p.addedLoad[node]+roomLoad)
 }
 
 // assignDrainTarget chooses among the nodes that stay balanced: first one that has already been

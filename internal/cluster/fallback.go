@@ -63,7 +63,7 @@ func (a *Agent) findSmallestShare(roomName string) *nodeEntry {
 
 // weighShare returns share as a fraction of the node's capacity, or more if the node has less than maxSpareShare of that left.
 func (n *nodeEntry) weighShare(share int64) float64 {
-	return n.getUtilization(share) * maxSpareShare / min(max(1-n.getUtilization(n.Load), minSpareShare), maxSpareShare)
+	return n.getUtilization(share) * maxSpareShare / min(max(n.getUtilization(n.Capacity-n.Load), minSpareShare), maxSpareShare)
 }
 
 // shouldChangeStandby expects that the room with roomLoad is in no share.

@@ -62,7 +62,11 @@ func (a *Agent) handleHandover(handover Handover) {
 		if handover.Reason == store.ClaimIsolated && (a.leases.isLatenessCommon || !a.tryOptionalClaim(id.Name)) {
 			continue
 		}
+		if a.routes[id.Name] == nil && !a.acceptsMove(id.Name, handover.Reason) {
+			continue
+		}
 		route := a.getRoute(id.Name)
+		a.setPendingLoad(route, a.predictRoomLoad(id.Name))
 		route.requestedClaim, route.negotiationDeadline = a.buildClaim(id, handover.Reason, nil), a.uptime+negotiationWaitTimeout
 		if a.isStandby(id.Name) {
 			a.emit(SendToRoom{Room: id.Name, Input: replica.ExpectHandover{LinkLimits: handover.LinkLimits[id.Name]}})

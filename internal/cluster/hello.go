@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -27,6 +28,8 @@ type heldHello struct {
 	verifying, verified bool
 	// hasSeenOwner tells that the room had an owner while the Hello was held.
 	hasSeenOwner bool
+	// admissionTime is the result of capacity.JoinPacer.ReserveJoin, or zero.
+	admissionTime time.Time
 }
 
 func (a *Agent) handleRoute(input Route) {
@@ -78,6 +81,8 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		return false
 	case a.running[name] != nil && held.Hello.Join != nil && a.directory.revision < entry.Epoch:
 		return a.routeJoinAheadOfWatch(entry, held)
+	case a.running[name] != nil && held.Hello.Join != nil:
+		return a.admitJoin(a.running[name], held)
 	case a.running[name] != nil:
 		a.deliverHello(a.running[name], held.Attach)
 	case a.isActivated(name) && held.Hello.Resume != nil && held.Hello.Resume.Sequence > 0 && held.Hello.HasCapability(protocol.CapabilityLinks):
@@ -104,6 +109,23 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 	return true
 }
 
+// admitJoin delivers a join once the CPU time that the running rooms leave allows it.
+func (a *Agent) admitJoin(running *runningRoom, held *heldHello) (done bool) {
+	isReserved := !held.admissionTime.IsZero()
+	if !isReserved {
+		held.admissionTime, isReserved = a.joins.ReserveJoin(a.now)
+	}
+	switch {
+	case !isReserved:
+		a.refuseHello(held, protocol.Errorf(protocol.CodeNoCapacity, "node has no CPU time for another join within %s", capacity.MaxJoinDelay))
+	case a.now.Before(held.admissionTime):
+		return false
+	default:
+		a.deliverHello(running, held.Attach)
+	}
+	return true
+}
+
 func (a *Agent) deliverHello(running *runningRoom, attach replica.Attach) {
 	running.pinned = running.pinned || attach.Claims.Node == a.self.Name
 	a.emit(SendToRoom{Room: running.id.Name, Input: attach})
@@ -115,6 +137,8 @@ func (a *Agent) routeFirstJoin(name string, held *heldHello, needs *routeNeeds) 
 		a.refuseHello(held, err)
 	case target != a.self:
 		a.replyToHello(held, buildRedirect(store.Ownership{Owner: target}))
+	case a.meter.IsSaturated(a.load+a.pendingLoad) && a.routes[name].pendingLoad == 0:
+		a.refuseHello(held, protocol.Errorf(protocol.CodeNoCapacity, "node has no capacity for a new room: its processors or its network link are saturated"))
 	default:
 		needs.claim = a.buildClaim(RoomID{Name: name}, store.ClaimCreate, nil)
 		return false

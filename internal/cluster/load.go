@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -12,9 +13,8 @@ const (
 	// participantLoad is the estimated load of an idle session. That of a subscription is 1.
 	participantLoad = 2
 	// newRoomLoad stands for a room whose size is still unknown.
-	newRoomLoad = 50
-	// significantLoad is about a tenth of a core. A smaller imbalance justifies no move and no handshake.
-	significantLoad = 500
+	newRoomLoad     = 50
+	significantLoad = planner.SignificantLoad
 
 	// Every node watches every record, so the deliveries grow with the square of the node count. A node writes its record
 	// at most once per recordInterval, and once per minorChangeInterval while its load is within minorLoadChange of
@@ -52,6 +52,7 @@ func (input UsageSample) applyTo(a *Agent) {
 		local.traffic = current
 	}
 	a.meter.RecordSample(input.Node, elapsed, a.load)
+	a.joins.SetSpareCores(a.now, a.meter.GetSpareCores())
 	for _, running := range a.listLargestRooms(func(running *runningRoom) bool { return running.load >= significantLoad }) {
 		if a.spreadStandby(running) {
 			a.sendStatus(running)
@@ -111,7 +112,7 @@ func (a *Agent) buildRecord() store.NodeRecord {
 	record := store.NodeRecord{
 		Node: a.self, Version: a.config.Version, Draining: a.drain.active,
 		Load: a.load + a.pendingLoad, Capacity: a.meter.GetCapacity(), Overloaded: a.overloaded, Stalling: a.isStalling(),
-		Host: a.config.Host, Zone: a.config.Zone,
+		ConfiguredCapacity: a.config.Capacity, Host: a.config.Host, Zone: a.config.Zone,
 		Quorum: a.directory.quorum, WaitingSessions: a.reports.encoded, ReadsReports: true, MediaAddresses: a.relays.ownAddresses,
 		KnownSweepRevision: a.directory.sweepRevision, PeerSocket: a.config.PeerSocket, HasFormerNodes: len(a.former.nodes) > 0,
 	}

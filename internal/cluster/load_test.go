@@ -114,3 +114,62 @@ func TestNearlyFullPartnerGetsFewerStandbys(t *testing.T) {
 	counts := f.countStandbys(f.createRooms(make([]int, 60)...))
 	require.InDelta(t, 10, counts[peerA.URL], 1)
 }
+
+func TestNodeThatShedsHandsOverEvenPinnedRooms(t *testing.T) {
+	u := newUsageSampler(newFixture(t, peerA))
+	for _, id := range u.createRooms(make([]int, 10)...) {
+		u.sendJoin(id.Name, localNode.Name)
+		u.loads[id.Name] = 1000
+	}
+	u.sampleFor(10 * time.Second)
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](u.fixture))
+
+	u.shedShare = 0.3
+	u.sampleFor(3500 * time.Millisecond)
+	require.Len(t, filterRoomInputs[replica.PrepareHandover](u.fixture), 4)
+	require.InEpsilon(t, capacity/4, u.getPublishedRecord().Capacity, 0.01)
+}
+
+func TestTargetClaimsOnlyTheRoomsThatFitItsCapacity(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.createRooms(capacity - 150)
+	var ids []cluster.RoomID
+	for index := range 10 {
+		result, err := f.store.Claim(t.Context(), store.Claim{Room: fmt.Sprint("other-", index), Owner: peerA, Reason: store.ClaimCreate})
+		require.NoError(t, err)
+		ids = append(ids, cluster.RoomID{Name: result.Ownership.Room, Epoch: result.Ownership.Epoch})
+	}
+	f.stepAgent()
+	f.stepAgent(cluster.Handover{Rooms: ids, Reason: store.ClaimEvacuation})
+	require.Equal(t, 3, f.countClaims(store.ClaimEvacuation))
+}
+
+func TestSaturatedNodeAdmitsResumesAtOnceJoinsAtAPaceAndNoNewRoom(t *testing.T) {
+	u := newUsageSampler(newFixture(t))
+	u.sendJoin(roomName, localNode.Name)
+	u.loads[roomName], u.usedCores = 10_000, 15
+	u.sampleFor(3 * time.Second)
+	countAttached := func() int { return len(filterRoomInputs[replica.Attach](u.fixture)) }
+
+	u.effects = nil
+	for range 131 {
+		u.sendJoin(roomName, "")
+	}
+	u.requireError(u.lastConnectionID, protocol.CodeNoCapacity)
+	require.Equal(t, 100, countAttached())
+	u.sendResume()
+	require.Equal(t, 101, countAttached())
+	u.sampleFor(time.Second)
+	require.Equal(t, 111, countAttached())
+	u.sampleFor(2 * time.Second)
+	require.Equal(t, 131, countAttached())
+	u.requireError(u.sendJoin("pinned", localNode.Name), protocol.CodeNoCapacity)
+
+	u.usedCores = 3
+	u.sampleFor(time.Second)
+	u.effects = nil
+	for range 100 {
+		u.sendJoin("pinned", localNode.Name)
+	}
+	require.Equal(t, 100, countAttached())
+}

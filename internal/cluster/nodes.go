@@ -45,9 +45,19 @@ func hashString(text string) uint64 {
 	return hash.Sum64()
 }
 
-// getUtilization returns load as a fraction of the node's capacity.
+func (n *nodeEntry) getConfiguredCapacity() int64 {
+	return cmp.Or(n.ConfiguredCapacity, n.Capacity)
+}
+
+// getUtilization returns load as a fraction of the node's configured capacity. The measured one would favor the nodes that
+// have not met their limits yet.
 func (n *nodeEntry) getUtilization(load int64) float64 {
-	return float64(load) / float64(max(n.Capacity, 1))
+	return float64(load) / float64(max(n.getConfiguredCapacity(), 1))
+}
+
+// hasCapacityFor reports whether the node's measured capacity would still carry it with load more.
+func (n *nodeEntry) hasCapacityFor(load int64) bool {
+	return n.Load+load <= n.Capacity
 }
 
 func compareUtilization(x, y *nodeEntry) int {
@@ -56,10 +66,6 @@ func compareUtilization(x, y *nodeEntry) int {
 
 func compareIncarnation(x, y *nodeEntry) int {
 	return cmp.Compare(x.Incarnation, y.Incarnation)
-}
-
-func sortByUtilization(nodes []*nodeEntry) {
-	slices.SortFunc(nodes, func(x, y *nodeEntry) int { return cmp.Or(compareUtilization(x, y), compareIncarnation(x, y)) })
 }
 
 // orderByHash returns a pseudo-random order of nodes that depends only on key (rendezvous hashing),
@@ -108,7 +114,7 @@ func findNode(nodes []*nodeEntry, matches func(*nodeEntry) bool) *nodeEntry {
 
 func sumLoadAndCapacity(nodes []*nodeEntry) (load, capacity int64) {
 	for _, node := range nodes {
-		load, capacity = load+node.Load, capacity+node.Capacity
+		load, capacity = load+node.Load, capacity+node.getConfiguredCapacity()
 	}
 	return load, capacity
 }
@@ -134,7 +140,7 @@ func (a *Agent) handleNodesChange() {
 	}
 	a.relays.setNodes(a.listOtherNodes(), a.self.URL)
 	a.selectPartners()
-	a.postponeRebalancing(previousPeers)
+	a.planner.PostponeRebalancing(a.uptime + getRebalanceDelay(previousPeers, a.peers))
 }
 
 // listActiveNodes returns the nodes that can take rooms. It has this node's current record instead of

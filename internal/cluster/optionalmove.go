@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/cluster/budget"
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -20,22 +20,18 @@ const (
 	reportedSilence = 500 * time.Millisecond
 )
 
-func isOptionalClaim(reason store.ClaimReason) bool {
-	return reason == store.ClaimUnreachable || reason == store.ClaimIsolated || reason == store.ClaimEvacuation || reason == store.ClaimRebalance
-}
-
 // chargeOptionalClaims takes an update that the directory has not applied yet.
 func (a *Agent) chargeOptionalClaims(update store.Update) {
 	for _, ownership := range update.Ownerships {
-		if a.directory.isLoaded() && isOptionalClaim(ownership.Reason) && ownership.Epoch != a.directory.watched[ownership.Room].Epoch {
-			a.budget.RecordMove(a.uptime, budget.Move{Room: ownership.Room, Target: ownership.Owner.Incarnation})
+		if a.directory.isLoaded() && ownership.Epoch != a.directory.watched[ownership.Room].Epoch {
+			a.planner.RecordClaim(a.uptime, ownership)
 		}
 	}
 }
 
 // tryOptionalClaim reports whether the budget lets this node take the room name from a running owner.
 func (a *Agent) tryOptionalClaim(name string) bool {
-	return a.budget.TryMove(a.uptime, budget.Move{Room: name, Target: a.self.Incarnation})
+	return a.planner.TryMove(a.uptime, name, a.self.Incarnation)
 }
 
 // canTakeOptionalRoom reports whether this node is steady, and has spare capacity for the room name.
@@ -111,5 +107,9 @@ func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportedAt time.Durat
 // or not at all. A room that has overloaded its owner would do the same here, and so would a cause that many nodes share.
 func (a *Agent) mayRelieveOwner(entry ownerEntry) bool {
 	owner := a.directory.nodes[entry.Owner.Incarnation]
-	return (owner == nil || !owner.Overloaded) && a.canTakeOptionalRoom(entry.Room) && !a.leases.isLatenessCommon
+	isSmallRoom := func() bool {
+		local := a.replicas[entry.Room]
+		return local != nil && local.fedLoad > 0 && float64(local.fedLoad) <= planner.MaxRoomShare*float64(a.meter.GetCapacity())
+	}
+	return (owner == nil || !owner.Overloaded || isSmallRoom()) && a.canTakeOptionalRoom(entry.Room) && !a.leases.isLatenessCommon
 }

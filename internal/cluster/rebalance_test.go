@@ -21,7 +21,10 @@ const (
 
 func TestRebalancingStartsAfterADelayAtALimitedRate(t *testing.T) {
 	f := newFixture(t)
-	ids := f.createRooms(slices.Repeat([]int{100}, 100)...)
+	ids := f.createRooms(make([]int, 100)...)
+	for _, id := range ids {
+		f.setRoomSize(id, replica.Size{ParticipantCount: 64}) // A round moves 500 clients to a node of this capacity.
+	}
 	f.addPeer(peerA)
 	f.advanceTime(rebalanceDelay - tick)
 	require.Empty(t, f.countDrainTargets())

@@ -1,13 +1,11 @@
 package cluster
 
 import (
-	"maps"
 	"net/netip"
 	"slices"
 	"strings"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/cluster/budget"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -98,26 +96,6 @@ func (a *Agent) referLinksToRelay(owner *suspect) {
 		if local := a.replicas[waiting.Room]; local != nil && len(owner.unheard) > 0 && local.claimReason == "" {
 			if sessions := slices.DeleteFunc(slices.Clone(local.report.Waiting), func(hash room.SecretHash) bool { return !owner.unheard[hash] }); len(sessions) > 0 {
 				a.emit(SendToRoom{Room: waiting.Room, Input: replica.ReferToRelay{Sessions: sessions}})
-			}
-		}
-	}
-}
-
-// moveRelayedRooms plans a move of each room that is mostly relayed, to its main relay or else its standby. Like any optional
-// move, it takes place only if every client links to that node.
-func (a *Agent) moveRelayedRooms() {
-	if len(a.relays.relayedSince) == 0 || a.degraded || a.drain.active {
-		return
-	}
-	for _, name := range slices.Sorted(maps.Keys(a.relays.relayedSince)) {
-		running := a.running[name]
-		if a.uptime < max(a.relays.relayedSince[name]+relayedMoveDelay, running.movableAt) || a.moves[name] != nil || running.size.ReconnectingCount > 0 {
-			continue
-		}
-		for _, url := range []string{running.size.RelayURL, running.standbyURL} {
-			if target := a.peersByURL[url]; target != nil && hasSpareCapacity(target) && a.budget.TryMove(a.uptime, budget.Move{Room: name, Target: target.Incarnation}) {
-				a.startMove(running, target.Node, store.ClaimUnreachable)
-				break
 			}
 		}
 	}

@@ -88,6 +88,8 @@ type localReplica struct {
 	fedLoad int64
 	// linkedURL is the other node to which its clients last had links.
 	linkedURL string
+	// settlesAt is roomMoveInterval after the room's last move to this node.
+	settlesAt time.Duration
 	// reclaimableAt limits how often clients can make the owner reverse an activation.
 	reclaimableAt time.Duration
 	// Before trustsReportsAt, a follower must confirm that activation.

@@ -75,6 +75,9 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	}
 	local := a.getReplica(name)
 	local.makeCurrent(running.id.Epoch)
+	if previous.Owner != a.self {
+		local.settlesAt = running.movableAt
+	}
 	if running.isMeasured = local.fedLoad > 0 && a.meter.HasSample(); running.isMeasured {
 		a.setRoomLoad(running, local.fedLoad)
 	}

@@ -22,7 +22,7 @@ type route struct {
 	operation           poll
 	// operationEntry is what the directory had when the operation started.
 	operationEntry ownerEntry
-	// pendingLoad is the predicted load of the room while the operation is a claim.
+	// pendingLoad is the predicted load of the room while a handover or a claim is in progress.
 	pendingLoad int64
 }
 
@@ -59,6 +59,7 @@ func (a *Agent) advanceRoutes() {
 		case needs.read:
 			a.startOperation(route, GetOwnership{Room: name})
 		case len(route.hellos) == 0 && route.requestedClaim == nil:
+			a.setPendingLoad(route, 0)
 			delete(a.routes, name)
 		}
 	}

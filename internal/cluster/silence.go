@@ -12,9 +12,10 @@ import (
 // move would not end the stalls. Its audio is hedged meanwhile, and the first NodeLate after the timeout ends the wait.
 // journal/noisy-hosts.md has the measurements.
 const (
-	// movedRoomSilenceTimeout applies to a room that has already left a stalling node, or whose standby stalls like many nodes.
+	// movedRoomSilenceTimeout applies to a room that has already left a stalling node, whose owner is overloaded, or whose standby
+	// stalls like many nodes.
 	movedRoomSilenceTimeout = 400 * time.Millisecond
-	// stallingOwnerSilenceTimeout applies if the owner is known to stall. It ends before the monitoring of a silent node does.
+	// stallingOwnerSilenceTimeout applies if the owner is known to stall, or overloaded. It ends before the monitoring of a silent node does.
 	stallingOwnerSilenceTimeout = 800 * time.Millisecond
 	// Stalling is common if more than one node, and more than one in commonStallingDivisor, publishes it.
 	commonStallingDivisor = 4
@@ -26,10 +27,12 @@ func (a *Agent) getSilenceTimeout(entry ownerEntry) time.Duration {
 	// Rebalancing cannot tell whether its target is about to stall like other nodes.
 	wasRebalanced := entry.Reason == store.ClaimRebalance && a.uptime-entry.seenAt < stallWindow && d.stallingCount > 0
 	hasMoved := wasRebalanced || entry.Reason != store.ClaimCrash && d.isStalling(entry.previousOwner)
+	// A full link loses or delays heartbeats too.
+	isOverloaded := d.nodes[entry.Owner.Incarnation] != nil && d.nodes[entry.Owner.Incarnation].Overloaded
 	switch {
-	case d.isStalling(entry.Owner.Incarnation) && (hasMoved || !a.canTakeOptionalRoom(entry.Room)):
+	case (isOverloaded || d.isStalling(entry.Owner.Incarnation)) && (hasMoved || !a.canTakeOptionalRoom(entry.Room)):
 		return stallingOwnerSilenceTimeout
-	case hasMoved, d.isStallingCommon() && a.stalls.hasRecentStall(a.now):
+	case hasMoved, isOverloaded, d.isStallingCommon() && a.stalls.hasRecentStall(a.now):
 		return movedRoomSilenceTimeout
 	default:
 		return health.SilenceTimeout

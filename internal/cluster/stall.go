@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/cluster/budget"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -46,7 +45,7 @@ func (input ReplicaStuck) applyTo(a *Agent) {
 	case running.standby != nil && a.uptime >= running.claimDeadline:
 		// The replica cannot prepare a handover, but its clients have links to the standby.
 		target := running.standby.target.node
-		if a.budget.TryMove(a.uptime, budget.Move{Room: running.id.Name, Target: target.Incarnation}) {
+		if a.planner.TryMove(a.uptime, running.id.Name, target.Incarnation) {
 			a.requestClaim(running, target, store.ClaimEvacuation, running.linkLimits)
 		}
 	}
@@ -87,22 +86,9 @@ func (a *Agent) isStalling() bool {
 	return a.now.Before(a.stalls.stallingUntil)
 }
 
-// evacuateRooms moves the rooms of a node that stalls for much of the time, but too briefly for any timeout.
-func (a *Agent) evacuateRooms() {
-	endTimes := a.stalls.endTimes
-	// A node without the store, or with a late watch, cannot tell whether its standbys stall too.
-	if a.drain.active || a.degraded || len(endTimes) < evacuationStallCount || a.now.Sub(endTimes[len(endTimes)-evacuationStallCount]) > evacuationWindow || a.mayHaveUnreadReports() {
-		return
-	}
-	for _, running := range a.listRunning() {
-		standby := a.peersByURL[running.standbyURL]
-		if standby == nil || standby.Stalling || !hasSpareCapacity(standby) || a.moves[running.id.Name] != nil || a.uptime < running.claimDeadline {
-			continue
-		}
-		if a.budget.TryMove(a.uptime, budget.Move{Room: running.id.Name, Target: standby.Incarnation}) {
-			a.startMove(running, standby.Node, store.ClaimEvacuation)
-		}
-	}
+// keepsStalling reports whether the node stalls for much of the time.
+func (s *stallHistory) keepsStalling(now time.Time) bool {
+	return len(s.endTimes) >= evacuationStallCount && now.Sub(s.endTimes[len(s.endTimes)-evacuationStallCount]) <= evacuationWindow
 }
 
 func isNotStalling(node *nodeEntry) bool {

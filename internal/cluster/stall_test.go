@@ -160,6 +160,16 @@ func TestRoomWaitsLongerForItsOwnerWhereAMoveWouldNotEndTheStalls(t *testing.T) 
 	}
 }
 
+func TestRoomWaitsLongerForAnOverloadedOwner(t *testing.T) {
+	for isStandbyOverloaded, expected := range map[bool]time.Duration{false: 440 * time.Millisecond, true: 840 * time.Millisecond} {
+		f := newFixture(t, peerA)
+		f.becomeStandby(roomName, peerA)
+		f.putNode(store.NodeRecord{Node: peerA, Overloaded: true})
+		f.stepAgent(cluster.MediaOverload{Overloaded: isStandbyOverloaded})
+		require.Equal(t, expected, f.measureSilenceTimeout(peerA))
+	}
+}
+
 func TestCrashOfAStallingOwnerNeedsNoWait(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.becomeStandby(roomName, peerA)

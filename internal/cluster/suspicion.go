@@ -101,3 +101,12 @@ func (a *Agent) selectPartners() {
 	}
 	a.emit(MonitorNodes{Members: members})
 }
+
+// readLeasesOfSilentPartners lets the lapse of a partner that has just failed replace the standbys on it before the next sweep.
+func (a *Agent) readLeasesOfSilentPartners() {
+	if slices.ContainsFunc(a.partners, func(node *nodeEntry) bool {
+		return node.isSuspected && !node.isHeard && a.uptime-node.lateSince < sweepInterval
+	}) {
+		a.readLeases()
+	}
+}

@@ -3,6 +3,7 @@ package cluster_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -58,4 +59,17 @@ func TestStandbysAreDrawnFromTheMonitoredPartners(t *testing.T) {
 	}
 	require.Len(t, partnerURLs, health.PartnerCount)
 	require.Equal(t, partnerURLs, f.listNewStandbyURLs(40))
+}
+
+func TestSilentStandbyIsReplacedAsSoonAsItsLeaseLapses(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
+		f := newFixture(t, peerA, peerB)
+		ids := f.createRooms(1, 1)
+		f.advanceTime(phase)
+		f.renewingPeers = []store.Node{peerB}
+		f.advanceTime(250 * time.Millisecond)
+		f.stepAgent(cluster.NodeLate{Incarnation: peerA.Incarnation, Silence: 240 * time.Millisecond}, cluster.NodeSuspected{Incarnation: peerA.Incarnation})
+		f.advanceTime(350 * time.Millisecond)
+		require.Equal(t, map[string]int{peerB.URL: 2}, f.countStandbys(ids), phase)
+	}
 }

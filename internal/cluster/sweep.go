@@ -25,7 +25,7 @@ func (a *Agent) sweepOrphans() {
 		return
 	}
 	a.nextSweepAt = a.uptime + sweepInterval
-	a.budget.Resize(a.uptime, len(a.directory.nodes), a.directory.getLargestRoomCount())
+	a.planner.ResizeBudget(a.uptime, len(a.directory.nodes), a.directory.getLargestRoomCount())
 	a.evacuateStutteringOwners()
 	a.expireStandbys()
 	a.readLeases()

@@ -216,6 +216,7 @@ func (a *Agent) hasStoreOutage() bool {
 func (a *Agent) recordStoreOutage() {
 	if a.hasStoreOutage() {
 		a.storeOutageAt = a.uptime
+		a.planner.PostponeRebalancing(a.uptime + rebalanceDelay)
 	}
 }
 

@@ -151,6 +151,8 @@ type NodeRecord struct {
 	Draining bool
 	// Load is the measured forwarding cost of the node's rooms, and Capacity the load that it can carry.
 	Load, Capacity int64
+	// ConfiguredCapacity is the upper limit of Capacity. The previous release publishes 0, and measures no capacity.
+	ConfiguredCapacity int64
 	// Overloaded tells that the node's measured utilization is too high for more rooms.
 	Overloaded bool
 	// Stalling tells that the node has recently stopped running several times, or has work that is stuck.

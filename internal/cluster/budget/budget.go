@@ -17,12 +17,12 @@ import (
 const (
 	// refillDuration is the time in which an empty token bucket becomes full.
 	refillDuration = 20 * time.Second
-	// deferrableReserve is the part of a bucket, as its refill time, that a deferrable move cannot use.
-	deferrableReserve = refillDuration / 4
+	// rebalancingReserve is the part of a target's bucket, as its refill time, that rebalancing cannot use.
+	rebalancingReserve = refillDuration / 4
 	// minClusterBurst is the size of the cluster's bucket if no node owns half as many rooms.
 	minClusterBurst = 64
-	// maxTargetDivisor limits how much smaller a target's bucket is than the cluster's. A node's rooms go to up to
-	// 8 standbys, and unevenly.
+	// maxTargetDivisor limits how much smaller a target's bucket is than the cluster's. A node's rooms go to its
+	// standbys unevenly.
 	maxTargetDivisor = 4
 
 	// The delay after a room's move doubles from minBackoff to maxBackoff, and starts again after backoffRetention
@@ -39,8 +39,9 @@ type Move struct {
 	Room string
 	// Target identifies the node that receives the room.
 	Target string
-	// IsDeferrable marks a move that helps no client, such as rebalancing. It leaves a quarter of each bucket to the others.
-	IsDeferrable bool
+	// IsRebalancing marks a move to a node that is well below the mean load, which therefore causes no further move. It needs
+	// no token of the cluster, and leaves a quarter of the target's bucket to the others.
+	IsRebalancing bool
 }
 
 // Budget has a token bucket for the cluster and one for each target, and a backoff for each room.
@@ -90,11 +91,12 @@ func (b *Budget) TryMove(now time.Duration, move Move) bool {
 		return true
 	}
 	limit := bucket(now + refillDuration)
-	if move.IsDeferrable {
-		limit = bucket(now + refillDuration - deferrableReserve)
+	if move.IsRebalancing {
+		limit -= bucket(rebalancingReserve)
+	} else if b.cluster.takeToken(now, b.clusterBurst) > limit {
+		return false
 	}
-	if now < history.movedAt+history.backoff ||
-		b.cluster.takeToken(now, b.clusterBurst) > limit || b.targets[move.Target].takeToken(now, b.targetBurst) > limit {
+	if now < history.movedAt+history.backoff || b.targets[move.Target].takeToken(now, b.targetBurst) > limit {
 		return false
 	}
 	b.chargeMove(now, move, true)
@@ -114,7 +116,9 @@ func (b *Budget) RecordMove(now time.Duration, move Move) {
 func (b *Budget) chargeMove(now time.Duration, move Move, isGranted bool) {
 	// A debt would postpone the rebalancing that a mass move needs.
 	empty := bucket(now + refillDuration)
-	b.cluster = min(b.cluster.takeToken(now, b.clusterBurst), empty)
+	if !move.IsRebalancing {
+		b.cluster = min(b.cluster.takeToken(now, b.clusterBurst), empty)
+	}
 	b.targets[move.Target] = min(b.targets[move.Target].takeToken(now, b.targetBurst), empty)
 	backoff := min(max(2*b.rooms[move.Room].backoff, minBackoff), maxBackoff)
 	b.rooms[move.Room] = roomHistory{movedAt: now, backoff: backoff, isGranted: isGranted}

@@ -18,9 +18,9 @@ func newPeakBudget() *budget.Budget {
 }
 
 // countGrants asks for 1,000 new rooms at the time now, spread over targetCount nodes.
-func countGrants(b *budget.Budget, now time.Duration, targetCount int, isDeferrable bool) (count int) {
+func countGrants(b *budget.Budget, now time.Duration, targetCount int, isRebalancing bool) (count int) {
 	for index := range 1000 {
-		move := budget.Move{Room: fmt.Sprint(now, isDeferrable, index), Target: fmt.Sprint(index % targetCount), IsDeferrable: isDeferrable}
+		move := budget.Move{Room: fmt.Sprint(now, targetCount, isRebalancing, index), Target: fmt.Sprint(index % targetCount), IsRebalancing: isRebalancing}
 		if b.TryMove(now, move) {
 			count++
 		}
@@ -44,10 +44,11 @@ func TestAllRoomsOfOneNodeFitInASmallCluster(t *testing.T) {
 	}
 }
 
-func TestDeferrableMovesLeaveAQuarterOfTheBudget(t *testing.T) {
+func TestRebalancingLeavesAQuarterOfItsTargetsBucketAndAllOfTheClusters(t *testing.T) {
 	b := newPeakBudget()
-	require.Equal(t, 150, countGrants(b, 0, 60, true))
-	require.Equal(t, 50, countGrants(b, 0, 60, false))
+	require.Equal(t, 20*37, countGrants(b, 0, 20, true))
+	require.Equal(t, 13, countGrants(b, 0, 1, false))
+	require.Equal(t, 200-13, countGrants(b, 0, 60, false))
 }
 
 func TestMovesOfOtherNodesSpendTheBudgetWithoutADebt(t *testing.T) {

@@ -81,8 +81,13 @@ func (m *Meter) HasSample() bool { return len(m.window) > 0 }
 // GetCapacity returns the load that the node can carry. It is at least 1.
 func (m *Meter) GetCapacity() int64 { return m.capacity }
 
-// IsExhausted reports whether load reaches a capacity that the node's resources limit, and not Limits.Capacity.
-func (m *Meter) IsExhausted(load int64) bool {
+// IsSaturated reports whether a node with load must take no new room, even a pinned one.
+func (m *Meter) IsSaturated(load int64) bool {
+	return m.isExhausted(load) || m.spareCores == 0 && float64(load) >= minCapacityShare*float64(m.limits.Capacity)
+}
+
+// isExhausted reports whether load reaches a capacity that the node's resources limit, and not Limits.Capacity.
+func (m *Meter) isExhausted(load int64) bool {
 	return m.capacity < m.limits.Capacity && load >= m.capacity
 }
 
@@ -94,7 +99,7 @@ func (m *Meter) GetExcessLoad(load int64) int64 {
 	switch {
 	case m.sheddingDuration >= minSheddingDuration:
 		return max(load-min(int64(m.learnedLoad), m.capacity), 0)
-	case m.IsExhausted(load):
+	case m.isExhausted(load):
 		return load - m.capacity
 	default:
 		return 0
@@ -135,7 +140,7 @@ func (m *Meter) learnFromShedding(sample NodeSample, traffic rates, elapsed time
 	if sample.DeliveredPacketRate > 0 {
 		carriedRate = sample.DeliveredPacketRate
 	}
-	m.learnedLoad, m.learnedAge = max(usableLinkShare*load*min(carriedRate/traffic.addShedPackets().packetsOut, 1), 1), 0
+	m.learnedLoad, m.learnedAge = max(usableLinkShare*load*carriedRate/traffic.addShedPackets().packetsOut, 1), 0
 }
 
 // computeLinkCapacity returns the load at which traffic like demand reaches one of the configured limits of the link.

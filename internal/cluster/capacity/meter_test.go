@@ -54,13 +54,13 @@ func TestCapacityFollowsTheCoresThatTheNodeGets(t *testing.T) {
 
 	n.sample.Cores = 1.9
 	n.advanceTime(5 * time.Second)
-	require.True(t, n.IsExhausted(n.load))
+	require.True(t, n.IsSaturated(n.load))
 	require.InEpsilon(t, (1.8-0.85*1.9)*capacity.LoadPerCore, n.GetExcessLoad(n.load), 0.01)
 
 	n.sample.Cores = 8
 	n.advanceTime(capacity.SampleInterval)
 	require.EqualValues(t, maxCapacity, n.GetCapacity())
-	require.False(t, n.IsExhausted(2*maxCapacity))
+	require.False(t, n.IsSaturated(2*maxCapacity))
 }
 
 func TestBurstOfHandshakesLeavesNoSpareCoresButKeepsTheCapacity(t *testing.T) {
@@ -131,4 +131,17 @@ func TestRoomLoadCountsShedPacketsAndOutlastsAShortGap(t *testing.T) {
 	require.Greater(t, measureRoom(0, 3*time.Second, served), load*9/10)
 	require.Greater(t, measureRoom(load, time.Second, capacity.RoomSample{}), load*2/3)
 	require.Zero(t, measureRoom(load, time.Minute, capacity.RoomSample{}))
+}
+
+func TestRoomsThatLeaveAFullLinkDoNotLowerItsCapacity(t *testing.T) {
+	n := newNode(capacity.Limits{})
+	n.load, n.packetsOut, n.shedPackets = 16_000, 150_000, 50_000
+	n.sample.IsShedding, n.sample.DeliveredPacketRate = true, 150_000
+	n.advanceTime(3 * time.Second)
+	learned := n.GetCapacity()
+
+	n.load, n.packetsOut, n.shedPackets = 10_000, 100_000, 25_000
+	n.advanceTime(3 * time.Second)
+	require.Equal(t, learned, n.GetCapacity())
+	require.Zero(t, n.GetExcessLoad(n.load))
 }

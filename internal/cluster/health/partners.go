@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// PartnerCount is the number of nodes from which a node draws its standbys.
-	PartnerCount = 8
+	// PartnerCount is the number of nodes from which a node draws its standbys. Its failure adds about 7% to their load.
+	// Each costs it 100 datagrams a second.
+	PartnerCount = 16
 	// maxPreferredCount leaves two partners that are only near on the ring. With two zones, two preferred partners
 	// are never each other's partners, so neither could report on the other.
 	maxPreferredCount = PartnerCount - 2

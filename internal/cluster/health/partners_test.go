@@ -30,7 +30,7 @@ func selectAllPartners(nodeCount, zoneCount int) (partners [][]int) {
 }
 
 func TestPartnersAreMutualWithoutZones(t *testing.T) {
-	for _, nodeCount := range []int{2, 9, 10, 100} {
+	for _, nodeCount := range []int{2, health.PartnerCount + 1, health.PartnerCount + 2, 100} {
 		all := selectAllPartners(nodeCount, 1)
 		for self, partners := range all {
 			require.Len(t, partners, min(nodeCount-1, health.PartnerCount))
@@ -53,7 +53,7 @@ func TestMostPartnersAreInAnotherZone(t *testing.T) {
 	for _, zoneCount := range []int{2, 3} {
 		for self, partners := range selectAllPartners(60, zoneCount) {
 			require.Len(t, partners, health.PartnerCount)
-			require.GreaterOrEqual(t, len(slices.DeleteFunc(partners, func(node int) bool { return node%zoneCount == self%zoneCount })), 6)
+			require.GreaterOrEqual(t, len(slices.DeleteFunc(partners, func(node int) bool { return node%zoneCount == self%zoneCount })), health.PartnerCount-2)
 		}
 	}
 }
@@ -71,7 +71,7 @@ func TestEachNodeIsThePartnerOfEquallyManyNodesOfAnotherZone(t *testing.T) {
 		}
 		for node, count := range counts {
 			if node%zoneCount != 0 {
-				require.InDelta(t, 3, count, float64(min(nodeCount%zoneCount, 1)), "node %d of %d", node, nodeCount)
+				require.InDelta(t, health.PartnerCount/2-1, count, float64(min(nodeCount%zoneCount, 1)), "node %d of %d", node, nodeCount)
 			}
 		}
 	}

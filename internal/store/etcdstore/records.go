@@ -137,7 +137,7 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		Zone:            record.Zone,
 		Quorum:          record.Quorum,
 		WaitingSessions: record.WaitingSessions,
-		ReadsReports:    record.ReadsReports, MediaAddresses: record.MediaAddresses,
+		ReadsReports:    record.ReadsReports, MediaAddresses: record.MediaAddresses, ConfiguredCapacity: record.ConfiguredCapacity,
 		Swept: record.Swept,
 
 		KnownSweepRevision: record.KnownSweepRevision,

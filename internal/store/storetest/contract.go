@@ -244,7 +244,7 @@ func testNodeSweep(t *testing.T, s store.Store) {
 	require.NotContains(t, StartObserver(t, s).GetRecords().Nodes, t.Name())
 
 	record := store.NodeRecord{Node: NewNode(t.Name()), Quorum: 2, WaitingSessions: "[]", Capacity: 5, KnownSweepRevision: 3, DrainingRoomCount: 4, HasFormerNodes: true}
-	record.ReadsReports, record.MediaAddresses = true, "192.0.2.1:7900"
+	record.ReadsReports, record.MediaAddresses, record.ConfiguredCapacity = true, "192.0.2.1:7900", 24_000
 	record.PeerSocket.Machine, record.PeerSocket.Boot, record.PeerSocket.Address, record.PeerSocket.Lock = "machine", "boot", "address", "lock"
 	require.NoError(t, s.PutNode(t.Context(), record))
 	revision := renewLease(t, s, t.Name())

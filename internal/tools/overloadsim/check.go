@@ -67,7 +67,7 @@ func (r *result) checkMoves() []check {
 			continue
 		case c.reason == store.ClaimRebalance:
 			rebalanceCount++
-		case r.fault.mayMoveRooms && slices.Contains(r.faultyNodes, c.previousOwner):
+		case r.fault.mayMoveRooms && (slices.Contains(r.faultyNodes, c.previousOwner) || c.previousOwner.usage.wasOverloaded):
 			forcedCount++
 		default:
 			needlessCount++
@@ -127,6 +127,7 @@ func (r *result) checkRecovery() []check {
 	unservedCount := last.events[samplesWithoutMedia] + last.events[samplesReconnecting] + last.events[samplesWithLateChange]
 	return []check{
 		{"at the end: samples of unserved clients", float64(unservedCount), 0},
+		{"at the end: samples of overloaded nodes", float64(last.events[overloadedSamples]), 0},
 		{"at the end: claims", float64(len(claims)), 0},
 		{"at the end: CPU seconds", last.work.getCost().Seconds(), steadyFactor*baseline.work.getCost().Seconds() + extraSeconds},
 	}

@@ -22,6 +22,8 @@ const (
 	// hedgedRooms counts each time that a standby is told to forward copies of audio.
 	hedgedRooms
 	endedSessions
+	// overloadedSamples counts the nodes that shed media, once per capacity.SampleInterval.
+	overloadedSamples
 	// The next four are sampled samplesPerSecond times a second, among the clients whose own link works.
 	samplesWithoutMedia
 	unaffectedSamplesWithoutMedia

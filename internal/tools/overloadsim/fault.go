@@ -30,6 +30,8 @@ const (
 	minSaturationStall      = 700 * time.Millisecond
 	maxSaturationStall      = 1800 * time.Millisecond
 	saturatedLossRate       = 0.3
+	// smallLinkFactor is the multiple of the mean load above which a node sheds media for its link.
+	smallLinkFactor = 1.3
 )
 
 // fault is what goes wrong in one run.
@@ -76,6 +78,8 @@ var faults = []fault{
 	{"pause", "one node stops, and continues", 3 * time.Second, pauseNode, failoverAllowance},
 	{"zone-loss", "a third of the nodes never answer again", 0, loseZone, failoverAllowance},
 	{"zone-restart", "a third of the nodes crash, and start again", 6 * time.Second, restartZone, failoverAllowance},
+	{"small-links-zone-pause", "a third of the nodes stop and continue, and no link carries more than 1.3 times the mean load", 12 * time.Second, pauseZoneOnSmallLinks,
+		allowance{mayMoveRooms: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
 	{"drain", "one node drains, exits and starts again", 0, drainNode, allowance{mayMoveRooms: true, connectionsPerClient: 3}},
 	{"starved-node", "one node has half of the CPU time that it needs", 10 * time.Second, starveNode,
 		allowance{mayMoveRooms: true, connectionsPerClient: 3, timeWithoutMedia: 500 * time.Millisecond}},
@@ -165,7 +169,8 @@ func saturateLinks(w *world, duration time.Duration) []*node {
 	for _, n := range w.nodes {
 		var checkLink func()
 		checkLink = func() {
-			if w.tick >= n.stallEndTick && n.countForwardedClients() > maxClientCount {
+			n.usage.linkShare = float64(maxClientCount) / float64(max(n.countForwardedClients(), 1))
+			if w.tick >= n.stallEndTick && n.usage.linkShare < 1 {
 				n.stallStoreLink(w.drawDuration(minSaturationStall, maxSaturationStall), saturatedLossRate)
 			}
 			w.scheduleAction(saturationCheckInterval, checkLink)
@@ -215,6 +220,22 @@ func restartZone(w *world, duration time.Duration) []*node {
 	return nodes
 }
 
+func pauseZoneOnSmallLinks(w *world, duration time.Duration) []*node {
+	var totalLoad int64
+	for _, n := range w.nodes {
+		totalLoad += n.agent.machine.Status().Load
+	}
+	for _, n := range w.nodes {
+		n.usage.maxLinkLoad = smallLinkFactor * float64(totalLoad) / float64(w.nodeCount)
+	}
+	nodes := loseZone(w, 0)
+	for _, n := range nodes {
+		n.state = nodePaused
+		w.scheduleAction(duration, func() { n.state = nodeRunning })
+	}
+	return nodes
+}
+
 func drainNode(w *world, _ time.Duration) []*node {
 	nodes := w.drawNodes(1)
 	n := nodes[0]
@@ -244,7 +265,11 @@ func limitProcessors(nodes []*node, factor float64, duration time.Duration) []*n
 }
 
 func starveNode(w *world, duration time.Duration) []*node {
-	return limitProcessors(w.drawNodes(1), 0.5, duration)
+	const share = 0.5
+	nodes := w.drawNodes(1)
+	nodes[0].usage.cpuShare = share
+	w.scheduleAction(duration, func() { nodes[0].usage.cpuShare = 1 })
+	return limitProcessors(nodes, share, duration)
 }
 
 func loseZoneWhileBusy(w *world, duration time.Duration) []*node {

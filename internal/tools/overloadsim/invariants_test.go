@@ -48,9 +48,10 @@ type runKey struct {
 type checkedRun struct {
 	checks []check
 	// firstSeconds has the totals of as many seconds as a run without a fault has.
-	firstSeconds  counts
-	affectedCount int
-	tables        string
+	firstSeconds       counts
+	affectedCount      int
+	largestInheritance float64
+	tables             string
 }
 
 // checkedRuns lets several tests share a run. The tests are not parallel, because each run uses all cores.
@@ -66,13 +67,16 @@ func getRun(t *testing.T, config config, faultName string, duration time.Duratio
 		var tables strings.Builder
 		const afterSeconds = recoverySeconds + baselineSeconds
 		r := runAndDescribe(&tables, config, f, afterSeconds)
-		checkedRuns[key] = &checkedRun{r.listChecks(), sumSeconds(r.seconds[:afterSeconds]).counts, r.affectedClientCount, tables.String()}
+		checkedRuns[key] = &checkedRun{r.listChecks(), sumSeconds(r.seconds[:afterSeconds]).counts, r.affectedClientCount, getLargestInheritance(r), tables.String()}
 	}
 	return checkedRuns[key]
 }
 
 // faultVariants run on fewer nodes, because a similar fault runs on all.
-var faultVariants = []string{"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "drain", "starved-node", "noisy-hosts", "relayed-clients", "relayed-zone"}
+var faultVariants = []string{
+	"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "small-links-zone-pause", "drain", "starved-node",
+	"noisy-hosts", "relayed-clients", "relayed-zone",
+}
 
 func TestReactionIsSmallerThanTheFault(t *testing.T) {
 	for _, f := range faults {
@@ -92,6 +96,34 @@ func TestReactionIsSmallerThanTheFault(t *testing.T) {
 			assert.Empty(t, listFailedChecks(run.checks), run.tables)
 		})
 	}
+}
+
+// The nodes that lose the store for this long lose their rooms, which fill the links of some of the others.
+func TestFullLinksAreRelievedAfterALongTrigger(t *testing.T) {
+	config := getTestConfig()
+	config.nodeCount = 2 * smallNodeCount
+	run := getRun(t, config, "full-links", 12*time.Second)
+	// Media pauses in the rooms whose replicas both lack the store; see TestKnownIssueMediaPausesIfBothReplicasLoseTheStore.
+	assert.Subset(t, []string{"client-seconds without media", "peer calls", "peer bytes"}, listFailedChecks(run.checks), run.tables)
+}
+
+func TestRoomsOfAFailedNodeOrZoneSpreadEvenly(t *testing.T) {
+	config := getTestConfig()
+	for faultName, maxShare := range map[string]float64{"crash": 0.15, "zone-loss": 0.75} {
+		assert.LessOrEqual(t, getRun(t, config, faultName, 0).largestInheritance, maxShare, faultName)
+	}
+}
+
+// getLargestInheritance returns the most rooms that one node has taken from the faulty ones, as a share of the rooms per faulty node.
+func getLargestInheritance(r *result) float64 {
+	counts, total, largest := map[*node]int{}, 0, 0
+	for _, c := range sumSeconds(r.seconds).claims {
+		if slices.Contains(r.faultyNodes, c.previousOwner) {
+			counts[c.owner]++
+			total, largest = total+1, max(largest, counts[c.owner])
+		}
+	}
+	return float64(largest*len(r.faultyNodes)) / float64(max(total, 1))
 }
 
 // measureExtraCost returns what a fault adds to each count of the same cluster without one, per affected client.

@@ -22,7 +22,3 @@ func TestKnownIssueReturnAtTheEndOfTheResumeWindowFloodsTheNodes(t *testing.T) {
 func TestKnownIssueMediaPausesIfBothReplicasLoseTheStore(t *testing.T) {
 	assertFailedChecks(t, 2*smallNodeCount, "store-loss", 12*time.Second, "client-seconds without media")
 }
-
-func TestKnownIssueFullLinksOutlastALongTrigger(t *testing.T) {
-	assertFailedChecks(t, 2*smallNodeCount, "full-links", 12*time.Second, "peer calls", "peer bytes")
-}

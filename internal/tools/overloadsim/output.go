@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -26,6 +28,7 @@ var columns = []struct {
 	{"stuck", 0, divideCount(stuckAgents, 1)},
 	{"hedged", 0, divideCount(hedgedRooms, 1)},
 	{"stalling", 0, func(s *second) float64 { return float64(s.stallingCount) }},
+	{"overloaded", 0, divideCount(overloadedSamples, float64(time.Second/capacity.SampleInterval))},
 	{"dials", 0, divideCount(clientDials, 1)},
 	{"connections", 0, divideCount(clientConnections, 1)},
 	{"peer_dials", 0, divideCount(peerDials, 1)},

@@ -298,16 +298,17 @@ type Node struct {
 	Stalling           bool   `protobuf:"varint,14,opt,name=stalling,proto3" json:"stalling,omitempty"`
 	KnownSweepRevision int64  `protobuf:"varint,16,opt,name=known_sweep_revision,json=knownSweepRevision,proto3" json:"known_sweep_revision,omitempty"`
 	// The parts of the socketid.ID of the peer port.
-	MachineId         string `protobuf:"bytes,17,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
-	BootId            string `protobuf:"bytes,18,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
-	SocketAddress     string `protobuf:"bytes,19,opt,name=socket_address,json=socketAddress,proto3" json:"socket_address,omitempty"`
-	SocketLock        string `protobuf:"bytes,21,opt,name=socket_lock,json=socketLock,proto3" json:"socket_lock,omitempty"`
-	DrainingRoomCount int64  `protobuf:"varint,20,opt,name=draining_room_count,json=drainingRoomCount,proto3" json:"draining_room_count,omitempty"`
-	HasFormerNodes    bool   `protobuf:"varint,22,opt,name=has_former_nodes,json=hasFormerNodes,proto3" json:"has_former_nodes,omitempty"`
-	ReadsReports      bool   `protobuf:"varint,30,opt,name=reads_reports,json=readsReports,proto3" json:"reads_reports,omitempty"`
-	MediaAddresses    string `protobuf:"bytes,40,opt,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	MachineId          string `protobuf:"bytes,17,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	BootId             string `protobuf:"bytes,18,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	SocketAddress      string `protobuf:"bytes,19,opt,name=socket_address,json=socketAddress,proto3" json:"socket_address,omitempty"`
+	SocketLock         string `protobuf:"bytes,21,opt,name=socket_lock,json=socketLock,proto3" json:"socket_lock,omitempty"`
+	DrainingRoomCount  int64  `protobuf:"varint,20,opt,name=draining_room_count,json=drainingRoomCount,proto3" json:"draining_room_count,omitempty"`
+	HasFormerNodes     bool   `protobuf:"varint,22,opt,name=has_former_nodes,json=hasFormerNodes,proto3" json:"has_former_nodes,omitempty"`
+	ReadsReports       bool   `protobuf:"varint,30,opt,name=reads_reports,json=readsReports,proto3" json:"reads_reports,omitempty"`
+	MediaAddresses     string `protobuf:"bytes,40,opt,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
+	ConfiguredCapacity int64  `protobuf:"varint,41,opt,name=configured_capacity,json=configuredCapacity,proto3" json:"configured_capacity,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -499,6 +500,13 @@ func (x *Node) GetMediaAddresses() string {
 		return x.MediaAddresses
 	}
 	return ""
+}
+
+func (x *Node) GetConfiguredCapacity() int64 {
+	if x != nil {
+		return x.ConfiguredCapacity
+	}
+	return 0
 }
 
 type Report struct {
@@ -713,7 +721,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xf5\x05\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xa6\x06\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -743,7 +751,8 @@ const file_store_record_proto_rawDesc = "" +
 	"\x13draining_room_count\x18\x14 \x01(\x03R\x11drainingRoomCount\x12(\n" +
 	"\x10has_former_nodes\x18\x16 \x01(\bR\x0ehasFormerNodes\x12#\n" +
 	"\rreads_reports\x18\x1e \x01(\bR\freadsReports\x12'\n" +
-	"\x0fmedia_addresses\x18( \x01(\tR\x0emediaAddresses\"4\n" +
+	"\x0fmedia_addresses\x18( \x01(\tR\x0emediaAddresses\x12/\n" +
+	"\x13configured_capacity\x18) \x01(\x03R\x12configuredCapacity\"4\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"{\n" +

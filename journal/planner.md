@@ -1,0 +1,39 @@
+# One planner, relief, and the pace of joins
+
+## Problem
+In [the first run of the peak](peak-runs.md), one node's rooms went to 6 or 7 nodes and filled their links. A lost zone gave one survivor 113 rooms and another 6. When the zone returned, no room moved back for 20 s.
+Nothing moved a room because its node was overloaded. Rebalancing moved at most 8 rooms per node in 4 s, skipped pinned rooms, and shared a budget of 300 moves with the faults.
+
+Three functions of the agent chose planned moves, each with its own test of the target. `internal/cluster/planner` now makes these choices from one snapshot, and holds the budget. The claimers' decisions only ask it for a token.
+
+## Relief
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| The excess is what the node does not carry | A fixed number of rooms per second while it sheds | The shedding ends seconds after its cause, so the node would empty itself |
+| The standby only if it stays near the mean | The standby wherever the room fits | A node has no measured limit until it has met it. In `full-links -for 12s` on 30 small nodes, the first rule made 38 moves and left clients unserved at the end, and this one 26 |
+| Any node nearer to the lowest utilization than to the mean | The least utilized eighth | 40 overloaded nodes would all choose the same 3 of 20 empty ones |
+| Only nearly empty targets while half of the nodes are in trouble | No such rule | In `small-links-zone-pause`, 20 rooms moved between full nodes, and 34 moves were refused and cost a new epoch. With it, 0 to 2 and 0 to 5 |
+| A failed attempt does not protect a room for 30 s | As in rebalancing | 1 or 2 of 20 nodes stayed overloaded after the zone had returned, because all of their large rooms had been tried |
+| A move to a node below 0.6 times the mean needs no token of the cluster | A larger bucket | Such a move cannot overload its target, and a returning zone needs hundreds at once |
+
+We first let every decision use a node's measured capacity. After a zone's loss, the 40 survivors have learned half of the configured capacity and the 20 that return have not, so rebalancing would have filled those to twice the others' load.
+Utilizations therefore refer to the configured capacity, and the measured one only limits what a node gets.
+
+In the model's `small-links-zone-pause`, with 30 nodes and 3,630 clients, about 15 survivors shed while the zone is away. None does from 4 s after its return on, with seeds 1 to 3.
+
+`full-link` on real processes, one run on 4 shared cores: the node began to hand rooms over 3 s after its link was halved, 5 of 8 rooms had left after 5.3 s, and no other room moved or lost a packet.
+
+## Partners
+With 8 partners, of which 6 are in other zones, a node's failure adds 17% to each. With 16 it adds 7%, for 800 more heartbeat datagrams a second.
+We tried 18. The model's small nodes have 14 rooms, so each new standby then opened a feed to another node, and the calls per client in `crash` exceeded their limit.
+
+## A second fault
+In `second-fault`, an owner stops 1 s after the previous one. Its standbys were still on that node, because an owner read the leases only once a second. It now reads them as soon as it suspects a partner.
+One run each, on 4 shared cores: the slowest restore fell from 1,295 to 915 ms, and 17 claims by a lapsed lease became claims by the standby.
+
+## Joins
+A join waits at its room's owner for a token, whose rate follows the CPU time that the last 500 ms left unused. A threshold of load was the alternative, but 110 joins a second cost almost a core before any of their media is measured.
+A node without spare time still admits 10 a second, so that a student who reloads a page gets back into a running class.
+
+A join that would wait over 3 s gets `no_capacity`, and not `retry` with a delay. After `retry`, both SDKs try other nodes at once, which only redirect them back.
