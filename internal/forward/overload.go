@@ -70,10 +70,13 @@ func (e *Engine) pollOverload(now time.Time, interval time.Duration) {
 
 func (e *Engine) updateOverload(now time.Time) {
 	m, usage := &e.overload, e.GetUsage()
-	repairCount := e.counters[retransmissions].Load() + e.counters[hedgedPackets].Load()
+	sample := overload.NodeSample{
+		SentPackets: usage.PacketsOut, SentBytes: usage.BytesOut, SpareTime: m.spareTime,
+		RetransmittedPackets: uint64(e.counters[retransmissions].Load()), HedgedPackets: uint64(e.counters[hedgedPackets].Load()),
+	}
 	m.mutex.Lock()
 	previous := m.controller.GetStatus()
-	m.controller.Update(now, overload.NodeSample{SentPackets: usage.PacketsOut, SentBytes: usage.BytesOut, RepairPackets: uint64(repairCount), SpareTime: m.spareTime})
+	m.controller.Update(now, sample)
 	status := m.controller.GetStatus()
 	m.mutex.Unlock()
 	if status.Cause != previous.Cause {

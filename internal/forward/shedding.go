@@ -59,8 +59,8 @@ func (p *peer) reportFeedback() {
 	s.report.Feedback = s.report.Feedback.Add(overload.Feedback(estimator.TakeDelivery(p.router.now)))
 	p.shedding.repairs.AddPackets(p.shedding.sentCount)
 	p.shedding.sentCount = 0
-	if estimator.IgnoresCongestion = s.directive.IsLossShared; s.directive.HasReducedForLink {
-		estimator.RevokeLimit(p.router.now)
+	if estimator.IgnoresCongestion = s.directive.IsLossShared; !s.directive.RevokesLimitsSince.IsZero() {
+		estimator.RevokeLimit(s.directive.RevokesLimitsSince)
 	}
 }
 

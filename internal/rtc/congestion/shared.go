@@ -54,9 +54,9 @@ func (e *Estimator) TakeDelivery(now time.Time) (delivery Delivery) {
 	return delivery
 }
 
-// RevokeLimit undoes the reductions of the last revocationPeriod, because the congestion was on the sender's own link.
-func (e *Estimator) RevokeLimit(now time.Time) {
-	if previous := e.revocable; e.canRevoke(now) {
+// RevokeLimit undoes the reductions that began after since, because the congestion was on the sender's own link.
+func (e *Estimator) RevokeLimit(since time.Time) {
+	if previous := e.revocable; previous.loweredAt.After(since) {
 		e.isLimited, e.limit, e.capacity = previous.isLimited, previous.limit, previous.capacity
 		e.revocable, e.verifier = revocableLimit{}, limitVerifier{}
 	}

@@ -18,14 +18,14 @@ func TestCongestionOfTheSendersOwnLinkLeavesNoLimit(t *testing.T) {
 	link.estimator.IgnoresCongestion = false
 	link.runFor(time.Second)
 	require.True(t, link.estimator.IsLimited())
-	link.estimator.RevokeLimit(link.now)
+	link.estimator.RevokeLimit(link.now.Add(-time.Second))
 	require.False(t, link.estimator.IsLimited())
 }
 
 func TestEstablishedLimitIsNeitherRevokedNorEvidence(t *testing.T) {
 	link := newLoadedLink(cameraLoad, 1e6, 100*time.Millisecond)
 	link.runFor(4 * time.Second)
-	link.estimator.RevokeLimit(link.now)
+	link.estimator.RevokeLimit(link.now.Add(-time.Second))
 	require.True(t, link.estimator.IsLimited())
 	require.Zero(t, link.estimator.TakeDelivery(link.now))
 }

@@ -33,8 +33,8 @@ type RoomReport struct {
 type NodeSample struct {
 	// SentBytes are UDP payload.
 	SentPackets, SentBytes uint64
-	// RepairPackets are the retransmissions and the hedged audio among SentPackets.
-	RepairPackets uint64
+	// RetransmittedPackets and HedgedPackets are part of SentPackets.
+	RetransmittedPackets, HedgedPackets uint64
 	// SpareTime is the time for which the node could have started more work at once.
 	SpareTime time.Duration
 }
@@ -92,14 +92,15 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	load := c.measureLateness()
 	load.elapsed, load.spareShare = elapsed, min(float64(sample.SpareTime-previous.SpareTime)/float64(elapsed), 1)
 	c.cpu.update(now, load, c.rooms, allocation)
-	repairRate := float64(sample.RepairPackets-previous.RepairPackets) / elapsed.Seconds()
-	c.link.update(now, linkSample{sent, repairRate}, c.rooms, allocation, c.directive.Limit)
+	retransmissionRate := float64(sample.RetransmittedPackets-previous.RetransmittedPackets) / elapsed.Seconds()
+	repairRate := retransmissionRate + float64(sample.HedgedPackets-previous.HedgedPackets)/elapsed.Seconds()
+	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive.Limit)
 
 	limit, isLossShared := c.cpu.limit.intersect(c.link.limit), c.link.isLossShared(now)
 	c.directive = Directive{
-		Limit: limit, NeedsDemand: limit.IsActive || load.lateShare >= minLateShare || isLossShared || c.link.congestedWindowCount > 0,
+		Limit: limit, NeedsDemand: limit.IsActive || load.lateShare >= minLateShare || isLossShared || c.link.hasEvidence(),
 		ReducedAt: c.cpu.reducedAt, DropsExpiredPackets: c.cpu.isWithoutVideo(),
-		IsLossShared: isLossShared, HasReducedForLink: c.link.limit.IsActive && c.link.isSettling(now),
+		IsLossShared: isLossShared, RevokesLimitsSince: c.link.getRevocationStart(now),
 		SuspendsVideoRepairs: c.link.isOverflowing(now),
 		RationsRepairs:       c.repairs.update(now, sent.packets-repairRate, repairRate) || c.link.limit.IsActive || c.link.isOverflowing(now),
 	}

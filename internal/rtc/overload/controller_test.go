@@ -223,6 +223,33 @@ func TestRationedSubscriberGetsAudioRepairsFirst(t *testing.T) {
 	require.Equal(t, 100, countRepairs(Directive{}, true))
 }
 
+func TestFullLinkWithALongQueueIsFoundByItsDelay(t *testing.T) {
+	t.Parallel()
+	node, fullOutput := startSchool()
+	node.linkCapacity.bits, node.maxQueueDelay = 0.8*fullOutput.bits, time.Minute
+	node.runFor(2 * time.Second)
+	require.Equal(t, Link, node.controller.GetStatus().Cause)
+	require.Less(t, node.queueDelay, 600*time.Millisecond)
+	node.runFor(3 * time.Second)
+	for range 100 {
+		node.runFor(UpdateInterval)
+		require.Less(t, node.queueDelay, 150*time.Millisecond)
+	}
+}
+
+func TestBriefSharedQueueLowersNoLimit(t *testing.T) {
+	t.Parallel()
+	node, fullOutput := startSchool()
+	node.linkCapacity.bits, node.maxQueueDelay = 0.6*fullOutput.bits, time.Minute
+	slowAt := node.now
+	shedTime := node.runFor(800 * time.Millisecond).shedTime
+	require.True(t, node.directive.IsLossShared)
+	require.WithinRange(t, node.directive.RevokesLimitsSince, slowAt.Add(-queueLead), slowAt.Add(minLossWindow))
+	node.linkCapacity.bits *= 5
+	require.Zero(t, shedTime+node.runFor(3*time.Second).shedTime)
+	require.False(t, node.directive.IsLossShared)
+}
+
 func TestLinkThatFillsGraduallyIsFound(t *testing.T) {
 	t.Parallel()
 	node, fullOutput := startSchool()

@@ -44,8 +44,8 @@ type Directive struct {
 	PaddingShares Traffic
 	// IsLossShared is true while the subscribers' feedback may describe the node's link instead of their own.
 	IsLossShared bool
-	// HasReducedForLink is true from the detection of a full link until the reduction has taken effect.
-	HasReducedForLink bool
+	// RevokesLimitsSince, unless it is zero, undoes the reductions of the subscribers' own limits from that time on.
+	RevokesLimitsSince time.Time
 	// SuspendsVideoRepairs withholds retransmissions of video and keyframes, which would add to the loss of a full link.
 	SuspendsVideoRepairs bool
 	// RationsRepairs limits each subscriber to its RepairRation, and withholds the hedged audio that a subscriber asks for.

@@ -10,6 +10,9 @@ const (
 	// drainTime is the part of it in which the link is still full. Repairs are suspended then, and from minOverflowLoss on.
 	drainTime       = 2 * UpdateInterval
 	minOverflowLoss = 0.1
+	// A subscriber's feedback can show the node's link this much earlier than the node reduces its output, or sees a queue.
+	reductionLead = 1500 * time.Millisecond
+	queueLead     = 500 * time.Millisecond
 	// suspicionTime outlasts the window that follows one with excessive loss.
 	suspicionTime = minLossWindow + UpdateInterval
 	// A bottleneck delivers as much as before if it is offered less. Loss is therefore the subscribers' own if it stays above
@@ -58,19 +61,22 @@ func computeMean(rates []rate) (sum rate) {
 // linkSample describes the time since the previous sample.
 type linkSample struct {
 	sent rate
-	// repairRate is the part of sent.packets that repeats another node's or an earlier packet.
-	repairRate float64
+	// retransmissionRate is part of sent.packets.
+	retransmissionRate float64
 }
 
 // linkGovernor keeps the output of a node within its network link. That link can end beyond the socket, so its only
-// evidence is loss that most rooms share.
+// evidence is loss or a queue that most rooms share.
 type linkGovernor struct {
 	// limit is the lower one of the two budgets.
 	limit         Limit
 	bits, packets linkBudget
 	window        feedbackWindow
-	usualLoss     usualLoss
-	// originals is sent without the repairs, and has no bitrate.
+	// reportedAt is the end of the last complete window.
+	reportedAt time.Time
+	queue      sharedQueue
+	usualLoss  usualLoss
+	// originals is sent without the retransmissions, and has no bitrate.
 	sent, originals      sendHistory
 	congestedWindowCount int
 	// The last window with excessive loss ended at suspectedAt, and had suspectedLoss.
@@ -91,13 +97,19 @@ type linkGovernor struct {
 func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, nodeLimit Limit) {
 	g.bits.audioWeight, g.packets.audioWeight = 1, packetAudioWeight
 	g.sent.addRate(sample.sent)
-	g.originals.addRate(rate{packets: sample.sent.packets - sample.repairRate})
+	g.originals.addRate(rate{packets: sample.sent.packets - sample.retransmissionRate})
 	if g.isSettling(now) {
 		g.window.restart(now)
-	} else if shared, isComplete := g.window.takeMedians(now); isComplete && g.addWindow(now, shared) {
-		g.handleCongestion(now, shared.loss, rooms, allocation)
+	} else if shared, isComplete := g.window.takeMedians(now); isComplete {
+		g.reportedAt = now
+		if excess := g.addWindow(now, shared); excess > 0 {
+			g.handleCongestion(now, excess, rooms, allocation)
+		}
 	}
-	if g.limit.IsActive && g.limit == nodeLimit && !g.isSettling(now) && g.congestedWindowCount == 0 {
+	if now.Sub(g.reportedAt) >= 2*maxLossWindow {
+		g.queue, g.congestedWindowCount = sharedQueue{}, 0 // Too few rooms are left to end them.
+	}
+	if g.limit.IsActive && g.limit == nodeLimit && !g.isSettling(now) && !g.hasEvidence() {
 		g.getLimitingBudget().fillBudget(now, allocation)
 		g.advanceProbe(now, rooms.sumTraffic(), allocation)
 	} else {
@@ -116,6 +128,9 @@ func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, a
 	}
 }
 
+// hasEvidence reports whether the next window may cause a reduction.
+func (g *linkGovernor) hasEvidence() bool { return g.congestedWindowCount > 0 || g.queue.exists() }
+
 func (g *linkGovernor) isSettling(now time.Time) bool { return now.Sub(g.reducedAt) < settleTime }
 
 // isOverflowing reports whether a repair is likely to be lost, or to displace another packet.
@@ -125,30 +140,49 @@ func (g *linkGovernor) isOverflowing(now time.Time) bool {
 
 func (g *linkGovernor) isLossShared(now time.Time) bool {
 	isUnconfirmed := g.futileCount > 0 && now.Sub(g.reducedAt) < settleTime+maxLossWindow
-	return g.isSettling(now) || isUnconfirmed || now.Sub(g.suspectedAt) < suspicionTime || g.probe.isInEffect(now)
+	return g.isSettling(now) || isUnconfirmed || g.queue.isOnTrial(now) || now.Sub(g.suspectedAt) < suspicionTime || g.probe.isInEffect(now)
 }
 
-// addWindow reports whether shared completes the evidence of a full link.
-func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback) (isCongested bool) {
+// getRevocationStart returns the time from which the subscribers' limits have reacted to the node's link, or the zero time.
+func (g *linkGovernor) getRevocationStart(now time.Time) time.Time {
+	switch {
+	case g.limit.IsActive && g.isSettling(now):
+		return g.reducedAt.Add(-reductionLead)
+	case g.queue.isOnTrial(now):
+		return g.queue.startedAt.Add(-queueLead)
+	}
+	return time.Time{}
+}
+
+// addWindow returns the fraction of the output that has not arrived if shared completes the evidence of a full link, or else 0.
+func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback) (excess float64) {
 	usual := g.usualLoss
 	if now.Before(g.toleratedUntil) {
 		usual.fraction = max(usual.fraction, g.reducedLoss)
 	}
 	isExcessive := usual.isExcessive(shared, g.limit.IsActive)
 	if g.probe.addWindow(now, shared.queueDelay, isExcessive) {
-		return false
+		return 0
+	}
+	if excess = g.queue.addWindow(now, shared.queueDelay); excess > 0 {
+		g.congestedWindowCount = 0
+		return max(excess, shared.loss)
 	}
 	if !isExcessive {
 		g.congestedWindowCount, g.futileCount = 0, 0
 		g.usualLoss.addWindow(shared.loss)
-		return false
+		return 0
 	}
 	g.suspectedAt, g.suspectedLoss = now, shared.loss
-	g.congestedWindowCount = (g.congestedWindowCount + 1) % minCongestedWindowCount
-	return g.congestedWindowCount == 0
+	if g.congestedWindowCount++; g.congestedWindowCount < minCongestedWindowCount {
+		return 0
+	}
+	g.congestedWindowCount = 0
+	return shared.loss
 }
 
 func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms demands, allocation Traffic) {
+	g.queue = sharedQueue{}
 	delivered := g.sent.getReportedRate().scale((1 - loss) / (1 - g.usualLoss.fraction))
 	switch {
 	case g.futileCount == 0 || loss < persistentLossRatio*g.reducedLoss:

@@ -14,8 +14,7 @@ const (
 	minRoomCount       = 4
 	minRoomPacketCount = 20
 	// Loss is excessive at minExcessLoss plus excessLossDeviations standard deviations above usualLossFactor times the usual
-	// loss. Half of that margin applies to a link that is known to be full, or has a queue of minFullQueueDelay.
-	minFullQueueDelay = 40 * time.Millisecond
+	// loss. Half of that margin applies to a link that is known to be full, or has a queue of minSharedQueueDelay.
 	// minUsualLoss covers a median that moves between kinds of links.
 	minUsualLoss         = 0.01
 	usualLossFactor      = 1.5
@@ -107,7 +106,7 @@ func (u *usualLoss) isExcessive(shared sharedFeedback, isLinkFull bool) bool {
 	usual := max(u.fraction, minUsualLoss)
 	deviation := math.Sqrt((usual + minExcessLoss) / float64(shared.packetCount))
 	margin := (usualLossFactor-1)*usual + minExcessLoss + excessLossDeviations*deviation
-	if isLinkFull || shared.queueDelay >= minFullQueueDelay {
+	if isLinkFull || shared.queueDelay >= minSharedQueueDelay {
 		margin /= 2
 	}
 	return u.windowCount >= calibrationWindowCount && shared.loss >= usual+margin

@@ -245,7 +245,7 @@ func (n *modelNode) computeRepairShare() float64 {
 func (n *modelNode) runLink() {
 	output := n.output.scale(1 + n.computeRepairShare())
 	sent := output.scale(modelStep.Seconds())
-	n.sample.RepairPackets += uint64(sent.packets - n.output.packets*modelStep.Seconds())
+	n.sample.RetransmittedPackets += uint64(sent.packets - n.output.packets*modelStep.Seconds())
 	n.maxPacketRate = max(n.maxPacketRate, output.packets)
 	n.sample.SentPackets += uint64(sent.packets)
 	n.sample.SentBytes += uint64(sent.bits/8 - packetOverheadBytes*sent.packets)
