@@ -33,6 +33,7 @@ type BacklogMeter struct {
 	startedAt, lastEndedAt time.Time
 	batchCount             int
 	firstDelay, lastDelay  time.Duration
+	followsReduction       bool
 	backlog                Backlog
 }
 
@@ -50,7 +51,12 @@ func (m *BacklogMeter) RecordBatch(now time.Time, delay time.Duration) (hasNewBa
 	// A stall may have delayed this batch, so the previous one must confirm it.
 	elapsed, confirmedDelay := now.Sub(m.startedAt), min(delay, previousDelay)
 	isComplete := previousEndedAt.Sub(m.startedAt) >= longWindow || elapsed >= shortWindow && confirmedDelay >= urgentDelay
-	if !isComplete || m.batchCount < minWindowBatchCount || isCatchingUp(delay, previousDelay, now.Sub(previousEndedAt)) {
+	if m.backlog.Delay > 0 {
+		m.backlog.Delay = confirmedDelay
+	}
+	// A room that has been behind since before a reduction needs no third batch.
+	isConfirmed := m.batchCount >= minWindowBatchCount || m.batchCount > 1 && m.followsReduction
+	if !isComplete || !isConfirmed || isCatchingUp(delay, previousDelay, now.Sub(previousEndedAt)) {
 		return false
 	}
 	m.backlog = Backlog{}
@@ -68,7 +74,7 @@ func isCatchingUp(delay, earlierDelay, elapsed time.Duration) bool {
 // DiscardBefore forgets the batches that preceded reducedAt, which tell nothing about the load since then.
 func (m *BacklogMeter) DiscardBefore(reducedAt time.Time) {
 	if m.startedAt.Before(reducedAt) {
-		m.batchCount = 0
+		m.batchCount, m.followsReduction = 0, m.IsLate()
 	}
 	if m.backlog.StartedAt.Before(reducedAt) {
 		m.backlog = Backlog{}

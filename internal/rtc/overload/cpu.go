@@ -51,7 +51,7 @@ type cpuSample struct {
 func (g *cpuGovernor) update(now time.Time, sample cpuSample, rooms demands, allocation Traffic) {
 	g.spareShare += spareShareWeight * (sample.spareShare - g.spareShare)
 	switch {
-	case sample.backlogShare >= minLateShare:
+	case sample.backlogShare >= minLateShare && (!g.isWithoutVideo() || sample.backlogDelay >= minAudioSheddingDelay):
 		cost := allocation.computeCost(packetAudioWeight)
 		if g.limit.IsActive {
 			cost = min(cost, g.cost)
@@ -59,7 +59,7 @@ func (g *cpuGovernor) update(now time.Time, sample cpuSample, rooms demands, all
 		if g.reducedAt, g.growsAt = now, now.Add(firstHoldTime); now.Sub(g.grownAt) < recurrenceWindow {
 			g.growsAt = now.Add(repeatedHoldTime)
 		}
-		g.reduceCost(cpuReductionFactor*max(sample.serviceRatio, minServiceRatio)*cost, g.isWithoutVideo() && sample.backlogDelay >= minAudioSheddingDelay)
+		g.reduceCost(cpuReductionFactor*max(sample.serviceRatio, minServiceRatio)*cost, g.isWithoutVideo())
 	case sample.lateShare >= minLateShare:
 		return // Late rooms measure their streams' bitrates too low.
 	case g.limit.IsActive && !now.Before(g.growsAt):
