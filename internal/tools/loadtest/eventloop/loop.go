@@ -13,7 +13,7 @@ const (
 	// TickInterval is the resolution of a Loop. Go's own timers have the same on Linux.
 	TickInterval = time.Millisecond
 	// slotCount ticks are one turn of the timer wheel. A later task is scheduled again after each turn.
-	slotCount = 1024
+	slotCount = 256
 )
 
 // Loop runs tasks one at a time, in the order of their ticks. It is safe for concurrent use, and lasts as long as the process.

@@ -147,7 +147,5 @@ func (l *Link) dialStream(ctx context.Context, network, address string, route pa
 	if l.isPerfect {
 		return newGatedStreamConn(l.lifetime, socket, route), nil
 	}
-	clientEnd, relayEnd := net.Pipe()
-	go relayStreams(l.lifetime, route, readStream(relayEnd, relayEnd, l.uplink), readStream(socket, socket, l.downlink))
-	return clientEnd, nil
+	return newShapedStreamConn(l, socket.(*net.TCPConn), route), nil
 }

@@ -135,20 +135,22 @@ func TestNetworkSwitchSilencesOldSocketsForever(t *testing.T) {
 }
 
 func TestBlockedTCPDeliversDataAndCloseOnlyAfterLastUnblock(t *testing.T) {
-	link := newTestLink(t, Profile{}, nil)
-	client, server := connectPair(t, link, "tcp")
-	link.Block()
-	link.Block()
-	writeText(t, server, "delayed")
-	server.Close()
-	link.Unblock()
-	_, err := readText(client, 2*minRetransmissionTimeout)
-	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	for _, profile := range []Profile{{}, {RTT: testRTT}} {
+		link := newTestLink(t, profile, nil)
+		client, server := connectPair(t, link, "tcp")
+		link.Block()
+		link.Block()
+		writeText(t, server, "delayed")
+		server.Close()
+		link.Unblock()
+		_, err := readText(client, 2*minRetransmissionTimeout)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
 
-	link.Unblock()
-	requireText(t, client, "delayed")
-	_, err = readText(client, deliveryTimeout)
-	assert.ErrorIs(t, err, io.EOF)
+		link.Unblock()
+		requireText(t, client, "delayed")
+		_, err = readText(client, deliveryTimeout)
+		assert.ErrorIs(t, err, io.EOF)
+	}
 }
 
 func TestBlockedDestinationDropsDatagrams(t *testing.T) {
