@@ -20,15 +20,21 @@ type MessageHeader struct {
 	ByteCount uint32
 }
 
-// segmentControl is a UDP_SEGMENT control message.
-type segmentControl struct {
+// SegmentControl is a UDP_SEGMENT control message.
+type SegmentControl struct {
 	unix.Cmsghdr
 	segmentBytes uint16
 }
 
+// SetSegmentBytes makes the kernel divide a message into datagrams of segmentBytes.
+func (c *SegmentControl) SetSegmentBytes(segmentBytes int) {
+	c.Level, c.Type, c.segmentBytes = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(segmentBytes)
+	c.SetLen(unix.CmsgLen(int(unsafe.Sizeof(c.segmentBytes))))
+}
+
 // sendControl holds the control messages of one message. Either may be absent.
 type sendControl struct {
-	segment segmentControl
+	segment SegmentControl
 	source  [maxAddressControlBytes]byte
 }
 
@@ -37,8 +43,7 @@ func (c *sendControl) encode(m *message) (start *byte, byteCount int) {
 	if len(m.data) <= m.segmentBytes {
 		return &c.source[0], byteCount
 	}
-	c.segment.Level, c.segment.Type, c.segment.segmentBytes = unix.SOL_UDP, unix.UDP_SEGMENT, uint16(m.segmentBytes)
-	c.segment.SetLen(unix.CmsgLen(int(unsafe.Sizeof(c.segment.segmentBytes))))
+	c.segment.SetSegmentBytes(m.segmentBytes)
 	return (*byte)(unsafe.Pointer(c)), int(unsafe.Offsetof(c.source)) + byteCount
 }
 

@@ -114,6 +114,21 @@ func TestPushContinuesAfterTheLastReadInOrder(t *testing.T) {
 	}
 }
 
+func TestBurstKeepsItsOrderAndItsDatagramBoundaries(t *testing.T) {
+	link := newTestLink(t, Profile{RTT: testRTT}, nil)
+	client, server := connectPair(t, link, "udp")
+	resume := stallLoop(link)
+	const datagramCount = 2 * maxSegmentCount
+	for index := range datagramCount {
+		writeText(t, client, strconv.Itoa(index))
+	}
+	time.Sleep(testRTT) // All are due in one tick.
+	resume()
+	for index := range datagramCount {
+		requireText(t, server, strconv.Itoa(index))
+	}
+}
+
 func TestClosedPortIsReportedAcrossTheLink(t *testing.T) {
 	client, server := connectPair(t, newTestLink(t, Profile{RTT: testRTT}, nil), "udp")
 	require.NoError(t, server.Close())

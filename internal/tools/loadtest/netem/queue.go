@@ -2,13 +2,18 @@ package netem
 
 import (
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
-// maxQueuedDatagrams limits the packets in transit in one direction of one socket.
-const maxQueuedDatagrams = 4096
+const (
+	// maxQueuedDatagrams limits the packets in transit in one direction of one socket.
+	maxQueuedDatagrams = 4096
+	// maxSegmentCount datagrams fit the 64 kB of one write with UDP segmentation.
+	maxSegmentCount = 32
+)
 
 // datagram is a UDP payload or an ICMP error in transit.
 type datagram struct {
@@ -22,6 +27,13 @@ type datagram struct {
 var datagramPool = sync.Pool{New: func() any { return new(datagram) }}
 
 func allocateDatagram() *datagram { return datagramPool.Get().(*datagram) }
+
+// allocateRefusal returns an ICMP error.
+func allocateRefusal() *datagram {
+	refusal := allocateDatagram()
+	refusal.size, refusal.err = 0, syscall.ECONNREFUSED
+	return refusal
+}
 
 func (d *datagram) getPayload() []byte { return d.buffer[:d.size] }
 
@@ -76,4 +88,14 @@ func (q *delayQueue) pop() *datagram {
 	}
 	q.count--
 	return popped
+}
+
+// popSegments appends the first datagram, which must be due, and the due ones of the same size that follow it.
+func (q *delayQueue) popSegments(segments []*datagram, now time.Time) []*datagram {
+	first := q.pop()
+	segments = append(segments, first)
+	for len(segments) < maxSegmentCount && first.size > 0 && q.isDue(now) && q.head.size == first.size {
+		segments = append(segments, q.pop())
+	}
+	return segments
 }

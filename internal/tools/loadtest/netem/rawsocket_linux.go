@@ -44,9 +44,7 @@ func (s rawSocket) receiveAll(take func(received *datagram, timestamp time.Time)
 	for range maxQueuedDatagrams / datagramsPerRead {
 		count, _, errno := unix.RawSyscall6(unix.SYS_RECVMMSG, uintptr(s), uintptr(unsafe.Pointer(&batch.headers[0])), datagramsPerRead, unix.MSG_DONTWAIT, 0, 0)
 		if errno == unix.ECONNREFUSED {
-			refusal := allocateDatagram()
-			refusal.size, refusal.err = 0, errno
-			take(refusal, time.Now())
+			take(allocateRefusal(), time.Now())
 			continue
 		} else if errno != 0 {
 			return
@@ -66,9 +64,41 @@ func (s rawSocket) receiveAll(take func(received *datagram, timestamp time.Time)
 	}
 }
 
-func (s rawSocket) send(payload []byte) error {
-	if _, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s), uintptr(unsafe.Pointer(unsafe.SliceData(payload))), uintptr(len(payload)), unix.MSG_DONTWAIT, 0, 0); errno != 0 {
+// send writes datagrams of one size. The packets of a video frame then cross the kernel's network stack once.
+func (s rawSocket) send(segments []*datagram) error {
+	if len(segments) > 1 {
+		// Only a closed port is an error that separate writes would not avoid.
+		if errno := s.sendMessage(segments); errno == 0 {
+			return nil
+		} else if errno == unix.ECONNREFUSED {
+			return errno
+		}
+	}
+	var err error
+	for index := range segments {
+		if errno := s.sendMessage(segments[index : index+1]); errno != 0 {
+			err = errno
+		}
+	}
+	return err
+}
+
+func (s rawSocket) sendMessage(segments []*datagram) unix.Errno {
+	first := segments[0]
+	if len(segments) == 1 {
+		_, _, errno := unix.RawSyscall6(unix.SYS_SENDTO, uintptr(s), uintptr(unsafe.Pointer(&first.buffer)), uintptr(first.size), unix.MSG_DONTWAIT, 0, 0)
 		return errno
 	}
-	return nil
+	var vectors [maxSegmentCount]unix.Iovec
+	for index, segment := range segments {
+		vectors[index].Base = &segment.buffer[0]
+		vectors[index].SetLen(segment.size)
+	}
+	var control udp.SegmentControl
+	control.SetSegmentBytes(first.size)
+	header := unix.Msghdr{Iov: &vectors[0], Control: (*byte)(unsafe.Pointer(&control))}
+	header.SetIovlen(len(segments))
+	header.SetControllen(int(unsafe.Sizeof(control)))
+	_, _, errno := unix.RawSyscall(unix.SYS_SENDMSG, uintptr(s), uintptr(unsafe.Pointer(&header)), unix.MSG_DONTWAIT)
+	return errno
 }

@@ -29,7 +29,10 @@ func (s rawSocket) receiveAll(take func(received *datagram, timestamp time.Time)
 	}
 }
 
-func (s rawSocket) send(payload []byte) error {
-	_, err := unix.Write(int(s), payload)
+func (s rawSocket) send(segments []*datagram) (err error) {
+	for _, segment := range segments {
+		_, writeErr := unix.Write(int(s), segment.getPayload())
+		err = errors.Join(err, writeErr)
+	}
 	return err
 }

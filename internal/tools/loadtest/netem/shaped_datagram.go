@@ -142,13 +142,14 @@ func (t *sendTask) Run() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for !c.isClosed && c.outbound.isDue(now) {
-		due := c.outbound.pop()
+		var buffer [maxSegmentCount]*datagram
+		segments := c.outbound.popSegments(buffer[:0], now)
 		// To the sender, a failure in transit is a lost packet. A write also reports the ICMP error of an earlier one.
-		if c.writeRoute.isOpen() && errors.Is(c.socket.send(due.getPayload()), syscall.ECONNREFUSED) {
-			due.size, due.next, due.err = 0, nil, syscall.ECONNREFUSED
-			c.admitDatagram(due, now)
-		} else {
-			due.release()
+		if c.writeRoute.isOpen() && errors.Is(c.socket.send(segments), syscall.ECONNREFUSED) {
+			c.admitDatagram(allocateRefusal(), now)
+		}
+		for _, sent := range segments {
+			sent.release()
 		}
 	}
 	if c.outbound.isScheduled = false; !c.isClosed {
