@@ -91,6 +91,11 @@ func (l *Link) GetDownlinkKbps() float64 {
 	return l.downlink.getRateLimit()
 }
 
+// GetLoop returns the event loop of the link's sockets. Other work of the client is cheapest there.
+func (l *Link) GetLoop() *eventloop.Loop {
+	return l.loop
+}
+
 // Close releases the TCP sockets, including those whose close could not be delivered.
 func (l *Link) Close() {
 	l.cancel()

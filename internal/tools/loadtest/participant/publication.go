@@ -2,13 +2,12 @@ package participant
 
 import (
 	"cmp"
-	"context"
 	"math/rand/v2"
-	"sync"
 
 	"github.com/pion/rtp"
 
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/eventloop"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/synthetic"
@@ -20,13 +19,14 @@ type publication struct {
 	track   *client.LocalTrack
 	source  *synthetic.Source
 	isMuted bool
-	cancel  context.CancelFunc
-	pacer   sync.WaitGroup
+	loop    *eventloop.Loop
+	// stopSource is nil until the first start.
+	stopSource func()
 }
 
 // addPublication creates a track in its initial mute state. It sends nothing until it is started.
 func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
-	published := &publication{isMuted: p.isInitiallyMuted(kind)}
+	published := &publication{loop: p.link.GetLoop(), isMuted: p.isInitiallyMuted(kind)}
 	rate := p.Plan.Group.Media.GetRate(kind)
 	track := client.NewLocalTrack(client.TrackConfig{
 		Kind: kind, Muted: published.isMuted, LayerCount: rate.LayerCount,
@@ -69,18 +69,14 @@ func selectEncoder(media scenario.Media, kind protocol.TrackKind, rate scenario.
 }
 
 func (p *publication) startUnlessMuted() {
-	if p.isMuted {
-		return
+	if !p.isMuted {
+		p.stopSource = p.source.Start(p.loop)
 	}
-	var ctx context.Context
-	ctx, p.cancel = context.WithCancel(context.Background())
-	p.pacer.Go(func() { p.source.Run(ctx) })
 }
 
 // stop returns after the last packet is written.
 func (p *publication) stop() {
-	if p.cancel != nil {
-		p.cancel()
-		p.pacer.Wait()
+	if p.stopSource != nil {
+		p.stopSource()
 	}
 }

@@ -113,10 +113,8 @@ func (s *Source) LimitLayers(layerCount int) {
 
 // Run sends frames at a random phase until ctx ends. A later Run continues the numbering.
 func (s *Source) Run(ctx context.Context) {
-	interval := time.Duration(float64(time.Second) / s.config.FramesPerSecond)
-	phase := time.Duration(s.config.Random.Int64N(int64(interval)))
-	due := s.config.Now() + phase
-	timer := time.NewTimer(phase)
+	due := s.drawFirstDueTime()
+	timer := time.NewTimer(due - s.config.Now())
 	for {
 		select {
 		case <-ctx.Done():
@@ -125,12 +123,25 @@ func (s *Source) Run(ctx context.Context) {
 		case <-s.keyframeRequested:
 			due = min(due, s.config.Now())
 		}
-		now := s.config.Now()
-		s.config.RecordLag(now - due)
-		pacedFor := s.sendFrame(ctx, now)
-		due += interval + max(now-due-maxCatchUp, pacedFor).Truncate(interval)
+		due = s.sendDueFrame(ctx, due)
 		timer.Reset(due - s.config.Now())
 	}
+}
+
+func (s *Source) getFrameInterval() time.Duration {
+	return time.Duration(float64(time.Second) / s.config.FramesPerSecond)
+}
+
+func (s *Source) drawFirstDueTime() history.Time {
+	return s.config.Now() + time.Duration(s.config.Random.Int64N(int64(s.getFrameInterval())))
+}
+
+// sendDueFrame returns when the next frame is due.
+func (s *Source) sendDueFrame(ctx context.Context, due history.Time) history.Time {
+	now, interval := s.config.Now(), s.getFrameInterval()
+	s.config.RecordLag(now - due)
+	pacedFor := s.sendFrame(ctx, now)
+	return due + interval + max(now-due-maxCatchUp, pacedFor).Truncate(interval)
 }
 
 // sendFrame returns the delay of the last packet. The end of ctx cuts a paced frame short.

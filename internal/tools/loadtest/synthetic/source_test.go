@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/eventloop"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
@@ -140,6 +141,25 @@ func TestStalledSourceReportsLagAndLimitsItsBurst(t *testing.T) {
 		assert.Equal(t, 980*time.Millisecond, slices.Max(audio.lags))
 		assert.InDelta(t, 60, len(audio.lags), 2)
 	})
+}
+
+func TestStartedSourceSendsEveryFrameUntilItIsStopped(t *testing.T) {
+	for _, encoder := range []Encoder{{}, {IsImmediate: true}} {
+		video := newCapture(Config{IsVideo: true, Kbps: 100, FramesPerSecond: 1000, Encoder: encoder})
+		numbers := make(chan uint64, 1<<20)
+		video.config.Send = func(_ *rtp.Packet, content history.Packet) bool {
+			numbers <- content.Number
+			return true
+		}
+		stop := video.Start(eventloop.Select())
+		for number := range uint64(20) {
+			require.Equal(t, number+1, <-numbers)
+		}
+		stop()
+		count := len(numbers)
+		time.Sleep(20 * time.Millisecond)
+		assert.Len(t, numbers, count)
+	}
 }
 
 func TestParsePayloadRejectsDamageAndOtherTracks(t *testing.T) {
