@@ -38,6 +38,10 @@ type Splicer struct {
 	clockRate float64
 	// sources end with the current one, and begin with the one that was replaced first.
 	sources []*source
+	// firstSource and its storage keep the state of a track that never moves in one allocation, which saves cache misses.
+	firstSource   source
+	firstSources  [1]*source
+	firstSegments [1]segment
 
 	ssrc        uint32
 	payloadType uint8
@@ -183,8 +187,9 @@ func (s *Splicer) addSource(now time.Time, transportID uint64, first *rtp.Header
 	}
 	if len(s.sources) == 0 {
 		s.ssrc, s.payloadType, s.highestIndex = first.SSRC, first.PayloadType, added.highestIndex
-		s.sources, s.timestamp, s.arrivedAt = []*source{added}, first.Timestamp, now
-		return added
+		s.firstSource, s.firstSources[0] = *added, &s.firstSource
+		s.sources, s.firstSource.segments, s.timestamp, s.arrivedAt = s.firstSources[:], s.firstSegments[:0], first.Timestamp, now
+		return &s.firstSource
 	}
 	if added.highestIndex >= 0 {
 		// The numbers below belong to the previous source.

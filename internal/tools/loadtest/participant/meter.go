@@ -27,9 +27,11 @@ func (t *Timings) Merge(other Timings) {
 type Meter struct {
 	mutex   sync.Mutex
 	timings Timings
-	// lastSent is the send time of the last packet received from each track.
-	lastSent map[string]history.Time
-	windows  []*delayWindow
+	// lastSent is the send time of the last packet received from each track. Only the waits before and after the
+	// measured phase need it, so that phase is spared its cost.
+	lastSent          map[string]history.Time
+	isInMeasuredPhase bool
+	windows           []*delayWindow
 }
 
 // delayWindow holds the delay of every packet received during one planned handover.
@@ -40,14 +42,23 @@ type delayWindow struct {
 func (m *Meter) recordPacket(trackID string, sent, arrival history.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.lastSent == nil {
-		m.lastSent = map[string]history.Time{}
+	if !m.isInMeasuredPhase {
+		if m.lastSent == nil {
+			m.lastSent = map[string]history.Time{}
+		}
+		m.lastSent[trackID] = sent
 	}
-	m.lastSent[trackID] = sent
 	m.timings.Delay.Add(arrival - sent)
 	for _, window := range m.windows {
 		window.delaysByTrack[trackID] = append(window.delaysByTrack[trackID], arrival-sent)
 	}
+}
+
+// SetInMeasuredPhase must be false while Participant.CheckSettled is in use.
+func (m *Meter) SetInMeasuredPhase(isInMeasuredPhase bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isInMeasuredPhase = isInMeasuredPhase
 }
 
 func (m *Meter) recordPacingLag(lag time.Duration) {

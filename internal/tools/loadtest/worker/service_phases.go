@@ -96,6 +96,7 @@ func (s *service) StartMeasuredPhase(period Period, _ *none) error {
 	phase.start = time.Now().Add(period.Start - s.recorder.Now())
 	deadline := phase.start.Add(period.Duration + s.settleTimeout)
 	for _, p := range s.participants {
+		p.Meter.SetInMeasuredPhase(true)
 		phase.tasks.Go(func() { phase.driveParticipant(p, deadline) })
 	}
 	return nil
@@ -138,6 +139,9 @@ func (m *measuredPhase) runCall(call func(context.Context) error, deadline time.
 
 func (s *service) EndMeasuredPhase(_ none, failedCalls *[]string) error {
 	s.phase.end()
+	for _, p := range s.participants {
+		p.Meter.SetInMeasuredPhase(false)
+	}
 	s.phase.tasks.Wait()
 	*failedCalls = append(*failedCalls, s.phase.failedCalls...)
 	return nil
