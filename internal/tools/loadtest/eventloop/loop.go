@@ -96,7 +96,7 @@ func (l *Loop) run() {
 				}
 				clear(tasks)
 			}
-			time.Sleep(time.Duration(tick+1)*TickInterval - time.Since(l.origin))
+			sleep(time.Duration(tick+1)*TickInterval - time.Since(l.origin))
 		}
 	}
 }

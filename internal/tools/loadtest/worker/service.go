@@ -18,6 +18,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/platform/fdtable"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/eventloop"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
@@ -37,6 +38,7 @@ const (
 // killed. The process must then exit: Serve does not stop the participants.
 func Serve() error {
 	fdtable.Reserve()
+	eventloop.ReserveProcessors()
 	debug.SetGCPercent(gcPercent)
 	server := rpc.NewServer()
 	if err := server.RegisterName(serviceName, &service{}); err != nil {
