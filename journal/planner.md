@@ -34,6 +34,7 @@ One run each, on 4 shared cores: the slowest restore fell from 1,295 to 915 ms, 
 
 ## Joins
 A join waits at its room's owner for a token, whose rate follows the CPU time that the last 500 ms left unused. A threshold of load was the alternative, but 110 joins a second cost almost a core before any of their media is measured.
-A node without spare time still admits 10 a second, so that a student who reloads a page gets back into a running class.
+A node without spare time still admits some, so that a student who reloads a page gets back into a running class.
+The first version admitted at least 50 a second while any CPU time was spare, and 10 otherwise. Shedding frees CPU time, so in `join-overload` the node grew from 272 to 790 people, and kept its video paused for 21 s.
 
 A join that would wait over 3 s gets `no_capacity`, and not `retry` with a delay. After `retry`, both SDKs try other nodes at once, which only redirect them back.

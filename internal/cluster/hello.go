@@ -137,7 +137,7 @@ func (a *Agent) routeFirstJoin(name string, held *heldHello, needs *routeNeeds) 
 		a.refuseHello(held, err)
 	case target != a.self:
 		a.replyToHello(held, buildRedirect(store.Ownership{Owner: target}))
-	case a.meter.IsSaturated(a.load+a.pendingLoad) && a.routes[name].pendingLoad == 0:
+	case (a.meter.IsSaturated(a.load+a.pendingLoad) || a.joins.IsBacklogged(a.now)) && a.routes[name].pendingLoad == 0:
 		a.refuseHello(held, protocol.Errorf(protocol.CodeNoCapacity, "node has no capacity for a new room: its processors or its network link are saturated"))
 	default:
 		needs.claim = a.buildClaim(RoomID{Name: name}, store.ClaimCreate, nil)

@@ -52,7 +52,7 @@ func (input UsageSample) applyTo(a *Agent) {
 		local.traffic = current
 	}
 	a.meter.RecordSample(input.Node, elapsed, a.load)
-	a.joins.SetSpareCores(a.now, a.meter.GetSpareCores())
+	a.joins.SetLimit(a.now, a.meter.GetJoinLimit(a.load))
 	for _, running := range a.listLargestRooms(func(running *runningRoom) bool { return running.load >= significantLoad }) {
 		if a.spreadStandby(running) {
 			a.sendStatus(running)

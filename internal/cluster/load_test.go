@@ -152,17 +152,17 @@ func TestSaturatedNodeAdmitsResumesAtOnceJoinsAtAPaceAndNoNewRoom(t *testing.T) 
 	countAttached := func() int { return len(filterRoomInputs[replica.Attach](u.fixture)) }
 
 	u.effects = nil
-	for range 131 {
+	for range 10 + 3*16 + 1 {
 		u.sendJoin(roomName, "")
 	}
 	u.requireError(u.lastConnectionID, protocol.CodeNoCapacity)
-	require.Equal(t, 100, countAttached())
+	require.Equal(t, 10, countAttached())
 	u.sendResume()
-	require.Equal(t, 101, countAttached())
+	require.Equal(t, 11, countAttached())
 	u.sampleFor(time.Second)
-	require.Equal(t, 111, countAttached())
+	require.Equal(t, 11+16, countAttached())
 	u.sampleFor(2 * time.Second)
-	require.Equal(t, 131, countAttached())
+	require.Equal(t, 11+3*16, countAttached())
 	u.requireError(u.sendJoin("pinned", localNode.Name), protocol.CodeNoCapacity)
 
 	u.usedCores = 3
@@ -172,4 +172,17 @@ func TestSaturatedNodeAdmitsResumesAtOnceJoinsAtAPaceAndNoNewRoom(t *testing.T) 
 		u.sendJoin("pinned", localNode.Name)
 	}
 	require.Equal(t, 100, countAttached())
+}
+
+func TestNewRoomDoesNotCompeteWithWaitingJoins(t *testing.T) {
+	u := newUsageSampler(newFixture(t))
+	u.sendJoin(roomName, localNode.Name)
+	u.usedCores = 15
+	u.sampleFor(time.Second)
+	for range 100 + 2*50 {
+		u.sendJoin(roomName, "")
+	}
+	u.requireError(u.sendJoin("pinned", localNode.Name), protocol.CodeNoCapacity)
+	u.sampleFor(1500 * time.Millisecond)
+	require.Nil(t, u.getLastMessage(u.sendJoin("pinned", localNode.Name)).Error)
 }

@@ -15,6 +15,8 @@ const (
 	// drainRebalanceDelay follows the start of a peer's drain. It outlasts one step of a rolling restart,
 	// whose next drain fills the restarted node anyway.
 	drainRebalanceDelay = 20 * time.Second
+	// A node above maxAcceptedUtilizationRatio times the mean utilization refuses rebalancing. One sender's rooms stay below that.
+	maxAcceptedUtilizationRatio = 1.3
 	// roomMoveInterval is the least time from a room's move, or an attempt, until the planner moves it for its load.
 	roomMoveInterval = 30 * time.Second
 )
@@ -80,6 +82,6 @@ func (a *Agent) acceptsMove(name string, reason store.ClaimReason) bool {
 		return true
 	}
 	totalLoad, totalCapacity := sumLoadAndCapacity(a.listActiveNodes())
-	isBelowMean := float64(a.load+a.pendingLoad)*float64(totalCapacity) <= float64(totalLoad)*float64(a.config.Capacity)
-	return a.canTakeOptionalRoom(name) && (isBelowMean || reason == store.ClaimEvacuation)
+	isNearMean := float64(a.load+a.pendingLoad)*float64(totalCapacity) <= maxAcceptedUtilizationRatio*float64(totalLoad)*float64(a.config.Capacity)
+	return a.canTakeOptionalRoom(name) && (isNearMean || reason == store.ClaimEvacuation)
 }

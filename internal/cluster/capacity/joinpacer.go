@@ -9,30 +9,35 @@ import (
 const (
 	// joinCost is the seconds of CPU time for a join's handshakes, its commit, and the offers to the room's other clients.
 	joinCost = 8e-3
-	// joinBurst lets the largest class join without a wait.
-	joinBurst = 100
-	// These are joins a second. A node without spare CPU time still lets a latecomer into a running class.
-	saturatedJoinRate = 10
-	minJoinRate       = 50
+	// A burst is a second's joins, within these bounds. The upper one lets the largest class join without a wait.
+	minJoinBurst, maxJoinBurst = 10, 100
+	// These are joins a second. A node without spare capacity still lets a latecomer into a running class, and one with a
+	// light load is late for another reason than its joins.
+	saturatedJoinRatePerCore = 1
+	lightLoadJoinRate        = 50
 	// MaxJoinDelay is the longest wait of a join at a node.
-	MaxJoinDelay = 3 * time.Second
+	MaxJoinDelay    = 3 * time.Second
+	maxNewRoomDelay = time.Second
 )
+
+// JoinLimit is a token bucket's size, and its rate per second.
+type JoinLimit struct {
+	Rate  float64
+	Burst int
+}
 
 // JoinPacer admits joins in order, at the rate that the node's spare CPU time allows.
 type JoinPacer struct{ limiter *rate.Limiter }
 
-// NewJoinPacer returns a JoinPacer that delays nothing before the first SetSpareCores.
+// NewJoinPacer returns a JoinPacer that delays nothing before the first SetLimit.
 func NewJoinPacer() JoinPacer {
-	return JoinPacer{rate.NewLimiter(rate.Inf, joinBurst)}
+	return JoinPacer{rate.NewLimiter(rate.Inf, maxJoinBurst)}
 }
 
-// SetSpareCores takes the result of Meter.GetSpareCores.
-func (p JoinPacer) SetSpareCores(now time.Time, spareCores float64) {
-	if spareCores > 0 {
-		p.limiter.SetLimitAt(now, rate.Limit(max(spareCores/joinCost, minJoinRate)))
-	} else {
-		p.limiter.SetLimitAt(now, saturatedJoinRate)
-	}
+// SetLimit takes the result of Meter.GetJoinLimit.
+func (p JoinPacer) SetLimit(now time.Time, limit JoinLimit) {
+	p.limiter.SetLimitAt(now, rate.Limit(limit.Rate))
+	p.limiter.SetBurstAt(now, limit.Burst)
 }
 
 // ReserveJoin returns the time at which a join that has arrived now may proceed. It fails if that is over MaxJoinDelay away.
@@ -43,4 +48,9 @@ func (p JoinPacer) ReserveJoin(now time.Time) (admissionTime time.Time, isReserv
 	}
 	reservation.CancelAt(now)
 	return time.Time{}, false
+}
+
+// IsBacklogged reports whether joins wait for long enough that a new room must not compete with them.
+func (p JoinPacer) IsBacklogged(now time.Time) bool {
+	return -p.limiter.TokensAt(now) > float64(p.limiter.Limit())*maxNewRoomDelay.Seconds()
 }

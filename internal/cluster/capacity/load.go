@@ -59,6 +59,10 @@ func (r rates) addShedPackets() rates {
 	return r
 }
 
+func (r rates) computeCores() float64 {
+	return r.packetsIn*receivedPacketCost + r.packetsOut*sentPacketCost + (r.bytesIn+r.bytesOut)*byteCost
+}
+
 // RoomSample is the work of one room since the previous sample.
 type RoomSample struct {
 	Previous, Current                   Traffic
@@ -69,8 +73,7 @@ type RoomSample struct {
 // UpdateRoomLoad returns the smoothed load that follows load after sample. Shed packets count, because the room would
 // send them on another node.
 func UpdateRoomLoad(load int64, sample RoomSample) int64 {
-	demand := computeRates(sample.Previous, sample.Current, sample.Elapsed).addShedPackets()
-	cores := demand.packetsIn*receivedPacketCost + demand.packetsOut*sentPacketCost + (demand.bytesIn+demand.bytesOut)*byteCost +
+	cores := computeRates(sample.Previous, sample.Current, sample.Elapsed).addShedPackets().computeCores() +
 		float64(sample.ParticipantCount)*participantCost + float64(sample.SubscriptionCount)*subscriptionCost
 	// Rounding away from load lets a small load reach its target.
 	change := math.Round(cores*LoadPerCore) - float64(load)

@@ -10,9 +10,9 @@ const (
 	// SampleInterval is the time between two samples of a node.
 	SampleInterval = 500 * time.Millisecond
 
-	// These shares of the cores and of the link are usable. The rest absorbs bursts.
-	usableCPUShare  = 0.85
-	usableLinkShare = 0.9
+	// These shares of the cores, and of the link or a learned limit, are usable. The rest absorbs bursts.
+	usableCPUShare = 0.85
+	usableShare    = 0.9
 	// The capacity is the highest that the last windowLength samples have shown, so that the handshakes of a takeover or
 	// the keyframes after it do not lower it.
 	windowLength = 10
@@ -60,8 +60,9 @@ type Meter struct {
 	limits   Limits
 	previous NodeSample
 	// window has the capacity that each of the last samples has shown.
-	window     []float64
-	capacity   int64
+	window   []float64
+	capacity int64
+	// spareCores is the usable CPU time per second that the last sample left unused. It is 0 while the node sheds.
 	spareCores float64
 
 	sheddingDuration time.Duration
@@ -91,8 +92,18 @@ func (m *Meter) isExhausted(load int64) bool {
 	return m.capacity < m.limits.Capacity && load >= m.capacity
 }
 
-// GetSpareCores returns the usable CPU time per second that the last sample left unused. It is 0 while the node sheds.
-func (m *Meter) GetSpareCores() float64 { return m.spareCores }
+// GetJoinLimit returns the rate and the burst of joins that a node with load can serve beside its running rooms.
+func (m *Meter) GetJoinLimit(load int64) JoinLimit {
+	spareCores := m.spareCores
+	if m.capacity < m.limits.Capacity {
+		spareCores = min(spareCores, float64(m.capacity-load)/LoadPerCore)
+	}
+	rate := spareCores / joinCost
+	if float64(load) < minCapacityShare*float64(m.limits.Capacity) {
+		return JoinLimit{Rate: max(rate, lightLoadJoinRate), Burst: maxJoinBurst}
+	}
+	return JoinLimit{Rate: max(rate, saturatedJoinRatePerCore*m.previous.Cores, 1), Burst: int(min(max(rate, minJoinBurst), maxJoinBurst))}
+}
 
 // GetExcessLoad returns the part of load that the node's resources do not carry.
 func (m *Meter) GetExcessLoad(load int64) int64 {
@@ -136,11 +147,13 @@ func (m *Meter) learnFromShedding(sample NodeSample, traffic rates, elapsed time
 	if m.sheddingDuration < minSheddingDuration || traffic.packetsOut == 0 {
 		return
 	}
-	carriedRate := traffic.packetsOut
+	// Shedding saves only the cost of sending, but a room that leaves a full link takes all of its packets along.
+	demand := traffic.addShedPackets()
+	carriedLoad := load - (demand.computeCores()-traffic.computeCores())*LoadPerCore
 	if sample.DeliveredPacketRate > 0 {
-		carriedRate = sample.DeliveredPacketRate
+		carriedLoad = load * sample.DeliveredPacketRate / demand.packetsOut
 	}
-	m.learnedLoad, m.learnedAge = max(usableLinkShare*load*carriedRate/traffic.addShedPackets().packetsOut, 1), 0
+	m.learnedLoad, m.learnedAge = max(usableShare*carriedLoad, 1), 0
 }
 
 // computeLinkCapacity returns the load at which traffic like demand reaches one of the configured limits of the link.
@@ -150,7 +163,7 @@ func (m *Meter) computeLinkCapacity(demand rates, load float64) float64 {
 		if limit == 0 {
 			return math.Inf(1)
 		}
-		return load + (usableLinkShare*limit-rate)*max(load/max(rate, 1), minUnitLoad)
+		return load + (usableShare*limit-rate)*max(load/max(rate, 1), minUnitLoad)
 	}
 	bitrate := 8 * max(demand.bytesOut+headerBytes*demand.packetsOut, demand.bytesIn+headerBytes*demand.packetsIn)
 	return min(

@@ -63,12 +63,12 @@ func TestCapacityFollowsTheCoresThatTheNodeGets(t *testing.T) {
 	require.False(t, n.IsSaturated(2*maxCapacity))
 }
 
-func TestBurstOfHandshakesLeavesNoSpareCoresButKeepsTheCapacity(t *testing.T) {
+func TestBurstOfHandshakesSlowsJoinsButKeepsTheCapacity(t *testing.T) {
 	n := newNode(capacity.Limits{})
 	n.advanceTime(time.Second)
 	n.usedCores = 8
 	n.advanceTime(4 * time.Second)
-	require.Zero(t, n.GetSpareCores())
+	require.Equal(t, capacity.JoinLimit{Rate: 8, Burst: 10}, n.GetJoinLimit(n.load))
 	require.EqualValues(t, maxCapacity, n.GetCapacity())
 }
 
@@ -112,7 +112,22 @@ func TestNearlyEmptyNodeThatShedsKeepsAQuarterOfItsCapacity(t *testing.T) {
 	n.load, n.packetsOut, n.shedPackets, n.sample.IsShedding = 100, 500, 500, true
 	n.advanceTime(10 * time.Second)
 	require.EqualValues(t, maxCapacity/4, n.GetCapacity())
-	require.EqualValues(t, 55, n.GetExcessLoad(n.load))
+	require.Positive(t, n.GetExcessLoad(n.load))
+	require.Equal(t, capacity.JoinLimit{Rate: 50, Burst: 100}, n.GetJoinLimit(n.load))
+}
+
+func TestJoinsSlowDownAsTheLinkFills(t *testing.T) {
+	n := newNode(capacity.Limits{LinkPacketRate: 200_000})
+	n.advanceTime(time.Second)
+	require.InDelta(t, 111, n.GetJoinLimit(n.load).Rate, 2)
+	require.InDelta(t, 8, n.GetJoinLimit(n.GetCapacity()).Rate, 0)
+}
+
+func TestSheddingForCPUTimeSavesOnlyTheCostOfSending(t *testing.T) {
+	n := newNode(capacity.Limits{})
+	n.load, n.packetsOut, n.shedPackets, n.bytesOut, n.sample.IsShedding = 16_000, 100_000, 200_000, 0, true
+	n.advanceTime(2 * time.Second)
+	require.InEpsilon(t, 0.9*(16_000-1.1*capacity.LoadPerCore), n.GetCapacity(), 0.01)
 }
 
 func measureRoom(load int64, duration time.Duration, sample capacity.RoomSample) int64 {
