@@ -37,5 +37,8 @@ func (input NodeLate) applyTo(a *Agent) {
 	if len(rooms) > 0 {
 		slices.Sort(rooms)
 		a.emit(HedgeAudio{Rooms: rooms, Silence: input.Silence})
+		if input.IsMediaSilent {
+			a.getSuspect(a.directory.getOwner(rooms[0]).Owner).cutOff.watchedUntil = a.uptime + cutOffWatchDuration
+		}
 	}
 }

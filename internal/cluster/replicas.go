@@ -195,6 +195,9 @@ func (input ReplicaReport) applyTo(a *Agent) {
 			a.emit(HedgeAudio{Rooms: []string{local.id.Room}, Silence: reportedSilence})
 		}
 	}
+	if owner := a.suspects[a.directory.getOwner(local.id.Room).Owner.Incarnation]; owner != nil {
+		owner.cutOff.recordClient(a.uptime, input.Report.HeardID)
+	}
 	local.report, a.pendingReplicas[local.id.Room] = input.Report, local
 	if input.Report.Position.Epoch != local.epoch || local.isRetiring {
 		return

@@ -52,6 +52,7 @@ type suspect struct {
 	silentSince time.Duration
 	// probedAt is the start of the last probe, and latency the duration of the last one that has ended.
 	probedAt, latency time.Duration
+	cutOff            cutOffWatch
 }
 
 // recordReply takes a ProbeResult.Reply. A node of the previous release does not tell whether its clients reach it.
@@ -231,12 +232,15 @@ func (a *Agent) wouldReverseMove(entry ownerEntry) bool {
 	return isRecent && !a.isStandby(entry.Room)
 }
 
-func (a *Agent) addWaitingSession(ownership store.Ownership, waiting waitingClient) *suspect {
-	found := a.suspects[ownership.Owner.Incarnation]
-	if found == nil {
-		found = &suspect{node: ownership.Owner, aliveAt: a.uptime}
-		a.suspects[ownership.Owner.Incarnation] = found
+func (a *Agent) getSuspect(node store.Node) *suspect {
+	if a.suspects[node.Incarnation] == nil {
+		a.suspects[node.Incarnation] = &suspect{node: node, aliveAt: a.uptime}
 	}
+	return a.suspects[node.Incarnation]
+}
+
+func (a *Agent) addWaitingSession(ownership store.Ownership, waiting waitingClient) *suspect {
+	found := a.getSuspect(ownership.Owner)
 	session := waitingSession{ownership.Room, waiting.secretHash}
 	found.waiting = appendWaitingSession(found.waiting, session)
 	a.unreported.addSession(a.uptime, session)
@@ -247,15 +251,21 @@ func (a *Agent) addWaitingSession(ownership store.Ownership, waiting waitingClie
 func (a *Agent) investigateSuspects() {
 	for _, incarnation := range slices.Sorted(maps.Keys(a.suspects)) {
 		suspect := a.suspects[incarnation]
-		switch {
-		case len(suspect.waiting) == 0 && !suspect.probe.inFlight:
+		isWatched, interval := a.uptime < suspect.cutOff.watchedUntil, probeInterval
+		if isWatched {
+			interval = health.Interval
+		}
+		switch isNeeded := len(suspect.waiting) > 0 || isWatched; {
+		case !isNeeded && !suspect.probe.inFlight:
 			if suspect.isAnswering {
 				a.recordAnsweredProbe(suspect.probed)
 			}
 			delete(a.suspects, incarnation)
-		case len(suspect.waiting) > 0 && !suspect.crashed:
-			a.readLeases()
-			if suspect.probe.tryStart(a.uptime, probeInterval) {
+		case isNeeded && !suspect.crashed:
+			if len(suspect.waiting) > 0 {
+				a.readLeases()
+			}
+			if suspect.probe.tryStart(a.uptime, interval) {
 				suspect.probed, suspect.probedAt = suspect.waiting, a.uptime
 				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.drain.active || a.degraded, Waiting: suspect.waiting}})
 			}
@@ -277,6 +287,7 @@ func (a *Agent) handleProbeResult(result ProbeResult) {
 		a.recordAnsweredProbe(suspect.probed)
 		suspect.aliveAt, suspect.answered = a.uptime, suspect.probed
 		a.referLinksToRelay(suspect)
+		a.advanceCutOffWatch(suspect, result.Reply)
 	case ProbeCrashed:
 		suspect.crashed = true
 		NodeLate{Incarnation: result.Incarnation, Silence: health.LateTimeout}.applyTo(a)

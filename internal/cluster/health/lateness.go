@@ -19,6 +19,8 @@ type Lateness struct {
 	Incarnation string
 	// Silence is how long the node may not have forwarded, or 0 once it does again.
 	Silence time.Duration
+	// IsMediaSilent is that of the node's last heartbeat.
+	IsMediaSilent bool
 }
 
 // lateness is the state of one peer.
@@ -49,7 +51,7 @@ func (d *Detector) PollLateness() (changes []Lateness) {
 			changes = append(changes, Lateness{Incarnation: p.Incarnation})
 		case (!l.isReported || d.now >= l.nextReportAt) && l.isLate() && d.now < p.monitorUntil && !isCommon:
 			l.isReported, l.nextReportAt = true, d.now+lateReportInterval
-			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: max(l.silence, LateTimeout)})
+			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: max(l.silence, LateTimeout), IsMediaSilent: l.isMediaSilent})
 		}
 	}
 	return changes

@@ -67,6 +67,7 @@ func TestSilentMediaPortMakesANodeLate(t *testing.T) {
 		changes := n.nodes["a"].PollLateness()
 		require.Len(t, changes, 1)
 		require.Equal(t, isSilent, changes[0].Silence > 0)
+		require.Equal(t, isSilent, changes[0].IsMediaSilent)
 	}
 }
 

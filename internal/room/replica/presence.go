@@ -22,6 +22,7 @@ func (input MediaReceived) applyTo(r *Replica) {
 	for _, session := range r.sessions {
 		if session.transport != nil && uint64(session.transport.connection) == input.TransportID {
 			session.mediaReceivedAt, session.absentFor, session.mediaSilentFor = r.uptime, 0, 0
+			r.awaited.heardID = r.awaited.id
 			session.transport.hasConnected, session.transport.relayURL = true, input.RelayURL
 			session.relaySearch.isActive = session.relaySearch.isActive && input.RelayURL != ""
 			r.reportIfMediaOnly(session)

@@ -87,6 +87,7 @@ type Replica struct {
 
 	// reported is the last Effects.Report.
 	reported Report
+	awaited  awaitedClient
 	effects  Effects
 }
 

@@ -33,7 +33,16 @@ type Report struct {
 	Waiting       []room.SecretHash
 	SilentCount   int
 	IsOwnerSilent bool
+	// HeardID is the ID of the last AwaitClient that a ping or a MediaReceived has followed.
+	HeardID int64
 }
+
+// AwaitClient is the Input that asks a standby to report when it next hears any client. It also ends their wait for a tick.
+type AwaitClient struct{ ID int64 }
+
+func (input AwaitClient) applyTo(r *Replica) { r.awaited.id = input.ID }
+
+type awaitedClient struct{ id, heardID int64 }
 
 func (r *Replica) publishReport() {
 	report := Report{Position: r.position, IsOwner: r.writer != nil}
@@ -45,13 +54,14 @@ func (r *Replica) publishReport() {
 	previous := r.reported
 	if report.Position != previous.Position || report.IsOwner != previous.IsOwner || report.Size != previous.Size ||
 		report.IsNegotiating != previous.IsNegotiating || report.HasSingleLinkClient != previous.HasSingleLinkClient ||
-		!maps.Equal(report.LinkLimits, previous.LinkLimits) ||
+		report.HeardID != previous.HeardID || !maps.Equal(report.LinkLimits, previous.LinkLimits) ||
 		report.SilentCount != previous.SilentCount || report.IsOwnerSilent != previous.IsOwnerSilent || !slices.Equal(report.Waiting, previous.Waiting) {
 		r.reported, r.effects.Report = report, &report
 	}
 }
 
 func (r *Replica) describeLinks(report *Report) {
+	report.HeardID = r.awaited.heardID
 	canServeSilentClient := false
 	for _, session := range r.sessions {
 		if session.connection == nil {

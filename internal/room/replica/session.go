@@ -157,6 +157,7 @@ func (r *Replica) handleMessage(id ConnectionID, message protocol.ClientMessage)
 	case message.Preferences != nil:
 		r.handlePreferences(session, *message.Preferences)
 	case message.Ping != nil:
+		r.awaited.heardID = r.awaited.id
 		r.recordAppliedSequence(session, message.Ping.Sequence)
 		if session.connection.lastPing = *message.Ping; message.Ping.NeedsOwner {
 			r.sendHeartbeat(session, protocol.Heartbeat{})

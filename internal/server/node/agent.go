@@ -119,7 +119,9 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 func (n *node) executeAgentCall(effect cluster.Effect) {
 	switch effect := effect.(type) {
 	case cluster.SendProbe:
-		n.gcPolicy.ReportBurst()
+		if len(effect.Probe.Waiting) > 0 {
+			n.gcPolicy.ReportBurst()
+		}
 		n.sendToAgent(n.peers.SendProbe(n.ctx, effect))
 	case cluster.OpenTunnel:
 		n.relay.runTunnel(effect)

@@ -50,7 +50,8 @@ func (m *monitor) runInterval() {
 	}
 	m.received = m.received[:0]
 	heartbeat, receivers := m.detector.BuildHeartbeat()
-	heartbeat.Timestamp = now
+	// The model has too few packets for a health.MediaSilenceDetector.
+	heartbeat.Timestamp, heartbeat.IsMediaSilent = now, n.host.clientPartitions > 0
 	for _, member := range receivers {
 		switch target := n.world.findHost(member.PeerURL); {
 		case n.host.dropsHeartbeats() || target.dropsHeartbeats() || n.host.isPartitionedFrom(target):
