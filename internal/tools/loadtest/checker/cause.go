@@ -39,6 +39,7 @@ func (r *room) findExplainedOutages(c *client) intervalSet {
 	outages := append(r.findClientFaultPeriods(c), r.findFaultPeriods(func(fault history.Fault) bool {
 		return fault.Node != "" && (r.mayHaveBeenOwner(fault) || storeFaults.overlaps(addRecoveryTime(fault.Start, fault.End)))
 	})...)
+	outages = append(outages, r.findReturnsFromRelays(c)...)
 	for i := range outages {
 		for _, storeFault := range storeFaults {
 			if storeFault.overlaps(outages[i]) {
@@ -47,6 +48,19 @@ func (r *room) findExplainedOutages(c *client) intervalSet {
 		}
 	}
 	return mergeIntervals(outages...)
+}
+
+// findReturnsFromRelays returns when c, which a history.BlockNode has cut from its owner, replaced its relayed transport.
+func (r *room) findReturnsFromRelays(c *client) (periods []interval) {
+	if !slices.ContainsFunc(r.faults, func(fault history.Fault) bool { return fault.Client == c.number && fault.Action == history.BlockNode }) {
+		return nil
+	}
+	for i := 1; i < len(c.attachments); i++ {
+		if next := c.attachments[i]; c.attachments[i-1].getWelcome().RelayURL != "" && next.getWelcome().RelayURL == "" {
+			periods = append(periods, interval{next.attached.Time, next.attached.Time}.expand(observationMargin))
+		}
+	}
+	return periods
 }
 
 // mayHaveBeenOwner reports whether the node of fault may have owned the room during it.

@@ -96,7 +96,7 @@ func (c *client) findRecovery(fault history.Fault) (recovery, bool) {
 	switch {
 	case fault.Client == c.number && !c.offline.contains(interval{fault.End, fault.End + 1}):
 		recovered := findResume(fault, later)
-		return recovered, recovered.selection != nil || fault.Action != history.SwitchNetwork
+		return recovered, recovered.selection != nil || !isLastingPathChange(fault)
 	case fault.Node == current.getNode().Name && !c.offline.contains(interval{fault.Start, fault.Start}):
 		return findNodeRecovery(fault, current, later)
 	default:
@@ -119,11 +119,16 @@ func findNodeRecovery(fault history.Fault, current *selection, later []*selectio
 	return findResume(fault, later), fault.Action == history.PauseNode || isClientPartition(fault)
 }
 
+// isLastingPathChange reports whether the connections that fault affects stay broken after its end.
+func isLastingPathChange(fault history.Fault) bool {
+	return fault.Action == history.SwitchNetwork || fault.Action == history.BlockNode
+}
+
 // findResume describes the recovery from a fault that blocked the client's traffic until it ended.
 func findResume(fault history.Fault, later []*selection) recovery {
 	recovered := recovery{start: fault.Start, resumed: fault.End, attached: fault.End, sentAfter: fault.End}
 	for i, next := range later {
-		if next.record.Time >= fault.End && (fault.Action == history.SwitchNetwork || next.getReconnectStart() <= fault.End+observationMargin) {
+		if next.record.Time >= fault.End && (isLastingPathChange(fault) || next.getReconnectStart() <= fault.End+observationMargin) {
 			recovered.setSelections(later[i:])
 			break
 		}

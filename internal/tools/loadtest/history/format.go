@@ -96,6 +96,8 @@ const (
 	StarveNode        = "starve_node"
 	LimitNodeLink     = "limit_node_link"
 	StarveClients     = "starve_clients"
+	// BlockNode cuts a client from one node. Its fault has no duration, because another node must serve the client meanwhile.
+	BlockNode = "block_node"
 	// PartitionClient lets a client reach only some nodes. No scenario has this action.
 	PartitionClient = "partition_client"
 )

@@ -82,7 +82,7 @@ func (r *Run) validateFaults() error {
 			hasTarget = fault.Node != ""
 		case KillStoreMember, PauseStoreMember:
 			hasTarget = fault.StoreMember != ""
-		case SwitchNetwork, DisconnectClients, StarveClients, PartitionClient:
+		case SwitchNetwork, DisconnectClients, StarveClients, BlockNode, PartitionClient:
 			hasTarget = fault.Room != "" && fault.Client > 0
 		}
 		if !hasTarget || fault.End < fault.Start {

@@ -49,12 +49,14 @@ type Link struct {
 	source *source
 	// detachCount is the number of network switches that are in their gap.
 	detachCount int
+	// destinationFilters has the filter of BlockDestination for each gate that a dial has crossed.
+	destinationFilters map[*Gate]*Filter
 }
 
 // NewLink returns a connected link. It takes ownership of random.
 func NewLink(profile Profile, random *rand.Rand, findGate GateFinder) *Link {
 	link := &Link{
-		profile: profile, loop: eventloop.Select(), findGate: findGate, random: random,
+		profile: profile, loop: eventloop.Select(), findGate: findGate, random: random, destinationFilters: map[*Gate]*Filter{},
 		isPerfect: profile == Profile{IsUDPBlocked: profile.IsUDPBlocked, PushesDatagrams: profile.PushesDatagrams},
 		uplink:    newShaper(profile, profile.UpKbps, random), downlink: newShaper(profile, profile.DownKbps, random),
 	}
@@ -78,6 +80,22 @@ func (l *Link) Attach() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.detachCount--
+}
+
+// BlockDestination drops this client's traffic to and from the host behind gate until end is called.
+func (l *Link) BlockDestination(gate *Gate) (end func()) {
+	filter := l.getDestinationFilter(gate)
+	filter.Block()
+	return filter.Unblock
+}
+
+func (l *Link) getDestinationFilter(gate *Gate) *Filter {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.destinationFilters[gate] == nil {
+		l.destinationFilters[gate] = &Filter{}
+	}
+	return l.destinationFilters[gate]
 }
 
 // LimitDownlink limits the rate toward the client until end is called. Of overlapping limits, the
@@ -109,11 +127,13 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	if isDetached {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ENETUNREACH}
 	}
-	destination := l.findGate(network, address)
+	destination, shared := l.findGate(network, address), path{&current.filter}
 	if destination == nil {
 		destination = &Gate{}
+	} else {
+		shared = append(shared, l.getDestinationFilter(destination))
 	}
-	route := path{&l.Outgoing, &current.filter, &destination.Incoming}
+	route := append(path{&l.Outgoing, &destination.Incoming}, shared...)
 	if strings.HasPrefix(network, "tcp") {
 		return l.dialStream(ctx, network, address, route)
 	}
@@ -123,7 +143,7 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 	}
 	filters := datagramRoute{
 		remoteLink: &destination.Outgoing,
-		writeRoute: append(route, &current.datagramFilter), readRoute: path{&l.Incoming, &current.filter, &destination.Outgoing, &current.datagramFilter},
+		writeRoute: append(route, &current.datagramFilter), readRoute: append(path{&l.Incoming, &destination.Outgoing, &current.datagramFilter}, shared...),
 	}
 	if l.isPerfect {
 		return &gatedDatagramConn{socket.(datagramConn), udp.NewArrivalReader(socket), filters}, nil

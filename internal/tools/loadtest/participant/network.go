@@ -57,6 +57,12 @@ func (p *Participant) SwitchNetwork(notify, isUDPBlocked bool) (end func()) {
 	}
 }
 
+// BlockNode drops the participant's traffic with the node behind gate until end is called. Join must have been called.
+func (p *Participant) BlockNode(gate *netem.Gate) (end func()) {
+	defer p.record.StartFault(history.BlockNode)()
+	return p.link.BlockDestination(gate)
+}
+
 // RecordStarvation notes that the participant's process lacks CPU time until end is called. Join must have been called.
 func (p *Participant) RecordStarvation() (end func()) {
 	return p.record.StartFault(history.StarveClients)

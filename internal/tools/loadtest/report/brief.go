@@ -17,6 +17,7 @@ var faultDescriptions = map[string]string{
 	history.StarveNode:        "A server lacked CPU time",
 	history.LimitNodeLink:     "A server's link was full",
 	history.StarveClients:     "Clients lacked CPU time",
+	history.BlockNode:         "Clients lost their path to a server",
 	history.SwitchNetwork:     "Clients changed networks",
 	history.DisconnectClients: "Clients went offline",
 }

@@ -30,7 +30,7 @@ var colorsByAction = map[string]string{
 	history.KillNode: "#d1242f", history.RestartNode: "#1a7f37", history.RollingRestart: "#0f9fa8",
 	history.PauseNode: "#e07b00", history.PartitionNode: "#d6409f", history.KillStoreMember: "#8c564b",
 	history.PauseStoreMember: "#6e7781", history.SwitchNetwork: "#8250df", history.DisconnectClients: "#218bff",
-	history.StarveNode: "#9a6700", history.LimitNodeLink: "#bc4c00", history.StarveClients: "#4d8fac",
+	history.StarveNode: "#9a6700", history.LimitNodeLink: "#bc4c00", history.StarveClients: "#4d8fac", history.BlockNode: "#1b7c83",
 }
 
 // plot is the input of plot.svg.tmpl.

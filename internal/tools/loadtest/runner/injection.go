@@ -51,6 +51,8 @@ func (i *injection) execute() error {
 		return nil
 	case scenario.SwitchNetwork, scenario.DisconnectClients:
 		return i.applyToParticipants(fmt.Sprintf("offline for %s", max(i.Gap, i.For)))
+	case scenario.BlockNode:
+		return i.applyToParticipants(fmt.Sprintf("without node %d for %s", i.Node, i.For))
 	case scenario.ChangeBurst:
 		return i.applyToParticipants(fmt.Sprintf("%d changes each", i.ChangeCount))
 	case scenario.LimitBandwidth:

@@ -25,7 +25,7 @@ type router struct {
 func newRouter(nodeCount int, events []scenario.Event, clientGates []netem.Gate) *router {
 	r := &router{gates: map[scenario.Side][]netem.Gate{}, clientLinkLimits: map[int][]int64{}}
 	for _, event := range events {
-		if event.Action == scenario.LimitNodeLink {
+		if event.Action == scenario.LimitNodeLink || event.Action == scenario.BlockNode {
 			r.gates[scenario.SideClients] = clientGates
 		}
 		for _, side := range event.From {

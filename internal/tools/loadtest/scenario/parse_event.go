@@ -39,6 +39,7 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	ChangeBurst:       {[]string{"fraction", "changes"}, []string{"rooms", "over"}},
 	LimitBandwidth:    {[]string{"fraction", "down_kbps", "for"}, []string{"rooms", "over", "switch"}},
 	StarveClients:     {[]string{"rooms", "for", "cores"}, nil},
+	BlockNode:         {[]string{"node", "fraction", "for"}, []string{"rooms", "over"}},
 	RandomFaults:      {[]string{"for", "mean_interval"}, []string{"actions"}},
 }
 
@@ -67,7 +68,7 @@ func (s *Scenario) parseEvent(v value) Event {
 		v.failf("key action is required")
 		return Event{}
 	}
-	event := Event{Action: parseChoice(action, append(slices.Clone(basicActions), StarveNode, LimitNodeLink, LimitBandwidth, StarveClients, RandomFaults))}
+	event := Event{Action: parseChoice(action, append(slices.Clone(basicActions), StarveNode, LimitNodeLink, LimitBandwidth, StarveClients, BlockNode, RandomFaults))}
 	event.Notify = event.Action == SwitchNetwork
 	if event.Action == StarveClients {
 		event.Fraction = 1
@@ -156,6 +157,9 @@ func (c *PauseCycle) parse(v value) {
 func (s *Scenario) validateEvent(v value, event Event) {
 	if event.Wipe && !s.Cluster.toleratesMemberLoss() {
 		v.failf("wipe needs a quorum of other members, but store_members is %d", s.Cluster.StoreMemberCount)
+	}
+	if event.Action == BlockNode && event.Node < 0 {
+		v.failf("block_node needs the index of a node")
 	}
 	if event.Direction == Incoming && slices.Contains(event.From, SideStore) {
 		v.failf("direction is incoming and from lists store, but the store opens no connection to a node")

@@ -190,6 +190,7 @@ const (
 	ChangeBurst       Action = "change_burst"
 	LimitBandwidth    Action = "limit_bandwidth"
 	StarveClients     Action = "starve_clients"
+	BlockNode         Action = "block_node"
 	// RandomFaults stands for events of the other actions. See Scenario.ExpandEvents.
 	RandomFaults Action = "random_faults"
 )

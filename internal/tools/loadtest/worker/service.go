@@ -75,6 +75,7 @@ type none = struct{}
 
 // service has the exported methods that net/rpc calls. The Pool methods of the same names state their contracts.
 type service struct {
+	shared        *SharedState
 	target        Target
 	settleTimeout time.Duration
 	environment   *participant.Environment
@@ -101,7 +102,7 @@ func (s *service) Configure(setup Setup, _ *none) error {
 	}
 	s.target, s.settleTimeout = setup.Target, setup.SettleTimeout
 	s.phase.active, s.phase.end = context.WithCancel(context.Background())
-	s.recorder = history.CreatePart(setup.HistoryDirectory, setup.Index, &shared.Marks)
+	s.shared, s.recorder = shared, history.CreatePart(setup.HistoryDirectory, setup.Index, &shared.Marks)
 	s.environment = &participant.Environment{
 		URLs: s.target.URLs, TLS: tlsConfig, Signer: signer, TokenLifetime: tokenLifetime + setup.Scenario.FindLongestFault(),
 		NodeNames: s.target.NodeNames, FindGate: s.target.newGateFinder(shared), Recorder: s.recorder,

@@ -162,7 +162,7 @@ func (s *service) ApplyClientEvent(event ClientEvent, isApplied *bool) error {
 			tasks.Go(func() {
 				if s.phase.waitUntil(offset) {
 					once.Do(func() { *isApplied = true })
-					s.phase.applyAction(event.Event, p)
+					s.phase.applyAction(event.Event, p, s.shared)
 				}
 			})
 		}
@@ -171,13 +171,16 @@ func (s *service) ApplyClientEvent(event ClientEvent, isApplied *bool) error {
 	return nil
 }
 
-func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Participant) {
+func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Participant, shared *SharedState) {
 	switch event.Action {
 	case scenario.SwitchNetwork:
 		defer p.SwitchNetwork(event.Notify, *cmp.Or(event.UDPBlocked, &p.Plan.Network.UDPBlocked))()
 		wait.For(m.active, event.Gap)
 	case scenario.DisconnectClients:
 		m.disconnectParticipant(event, p)
+	case scenario.BlockNode:
+		defer p.BlockNode(&shared.ClientGates[event.Node])()
+		wait.For(m.active, event.For)
 	case scenario.StarveClients:
 		defer p.RecordStarvation()()
 		wait.For(m.active, event.For)
