@@ -37,4 +37,7 @@ A join waits at its room's owner for a token, whose rate follows the CPU time th
 A node without spare time still admits some, so that a student who reloads a page gets back into a running class.
 The first version admitted at least 50 a second while any CPU time was spare, and 10 otherwise. Shedding frees CPU time, so in `join-overload` the node grew from 272 to 790 people, and kept its video paused for 21 s.
 
+With the rate from the spare capacity, it stopped at 537 people. The running classes lost no packet, their delay's p99 was 41 ms instead of 390, and 70,000 packets were paused instead of 3.1 million. Each is one run on a shared machine.
+The cost: the 272 people who join that node of 2 cores within 4 s had a p99 of 4.6 s instead of 0.26 s, and the others waited for up to 37 s, until the load had left.
+
 A join that would wait over 3 s gets `no_capacity`, and not `retry` with a delay. After `retry`, both SDKs try other nodes at once, which only redirect them back.

@@ -66,9 +66,10 @@ type Meter struct {
 	spareCores float64
 
 	sheddingDuration time.Duration
-	// learnedLoad is what the node carried when it was last shedding, learnedAge ago. It is 0 if it never was.
-	learnedLoad float64
-	learnedAge  time.Duration
+	// carriedLoad is the usable part of what the node carried in its last sample with shedding, learnedAge ago. learnedLoad is
+	// the highest one of that overload, because shedding outlasts its cause. Both are 0 if the node has never shed.
+	carriedLoad, learnedLoad float64
+	learnedAge               time.Duration
 }
 
 // NewMeter returns the Meter of a process whose counters are 0.
@@ -109,7 +110,7 @@ func (m *Meter) GetJoinLimit(load int64) JoinLimit {
 func (m *Meter) GetExcessLoad(load int64) int64 {
 	switch {
 	case m.sheddingDuration >= minSheddingDuration:
-		return max(load-min(int64(m.learnedLoad), m.capacity), 0)
+		return max(load-min(int64(m.carriedLoad), m.capacity), 0)
 	case m.isExhausted(load):
 		return load - m.capacity
 	default:
@@ -153,7 +154,10 @@ func (m *Meter) learnFromShedding(sample NodeSample, traffic rates, elapsed time
 	if sample.DeliveredPacketRate > 0 {
 		carriedLoad = load * sample.DeliveredPacketRate / demand.packetsOut
 	}
-	m.learnedLoad, m.learnedAge = max(usableShare*carriedLoad, 1), 0
+	if m.carriedLoad = max(usableShare*carriedLoad, 1); m.learnedAge > elapsed || m.carriedLoad > m.learnedLoad {
+		m.learnedLoad = m.carriedLoad
+	}
+	m.learnedAge = 0
 }
 
 // computeLinkCapacity returns the load at which traffic like demand reaches one of the configured limits of the link.

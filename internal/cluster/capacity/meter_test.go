@@ -127,7 +127,17 @@ func TestSheddingForCPUTimeSavesOnlyTheCostOfSending(t *testing.T) {
 	n := newNode(capacity.Limits{})
 	n.load, n.packetsOut, n.shedPackets, n.bytesOut, n.sample.IsShedding = 16_000, 100_000, 200_000, 0, true
 	n.advanceTime(2 * time.Second)
-	require.InEpsilon(t, 0.9*(16_000-1.1*capacity.LoadPerCore), n.GetCapacity(), 0.01)
+	const expected = 0.9 * (16_000 - 1.1*capacity.LoadPerCore)
+	require.InEpsilon(t, expected, n.GetCapacity(), 0.01)
+
+	n.load, n.shedPackets = 7000, 20_000
+	n.advanceTime(2 * time.Second)
+	require.InEpsilon(t, expected, n.GetCapacity(), 0.01, "the shedding outlasts the overload")
+	n.sample.IsShedding = false
+	n.advanceTime(time.Second)
+	n.load, n.sample.IsShedding = 8000, true
+	n.advanceTime(2 * time.Second)
+	require.Less(t, n.GetCapacity(), int64(7000), "a later overload replaces it")
 }
 
 func measureRoom(load int64, duration time.Duration, sample capacity.RoomSample) int64 {
