@@ -78,12 +78,13 @@ func TestComposedVideoHasEveryFileAtItsTime(t *testing.T) {
 			audio, err := testmedia.DecodeAudio(config.OutputPath)
 			require.Equal(t, []int{0, 2, 8, 10, 12, 16, 18, 20, 22, 24, 26, 28, 30}, listPulseSeconds(t, audio, err))
 			for area, expected := range map[string][]int{
-				// The grid has two rows. The screen covers the first one's center while it is shared.
-				"16:16:152:36": {2, 4, 6, 8, 12, 16, 18, 20, 22, 24, 26, 28, 30},
+				// The grid has two columns. The screen covers their centers while it is shared.
+				"16:16:72:82": {2, 4, 6, 8, 12, 16, 18, 20, 22, 24, 26, 28, 30},
 				// The phone's picture is upright, so it leaves the sides of its tile dark.
-				"16:16:152:140": {6, 8, 10, 12, 22, 24, 26},
-				"16:16:100:140": {22, 24, 26},
-				"16:16:280:36":  {22, 24, 26},
+				"16:16:232:82": {6, 8, 10, 12, 22, 24, 26},
+				"16:16:164:82": {22, 24, 26},
+				// The camera is then beside it.
+				"8:8:292:54": {22, 24, 26},
 			} {
 				video, err := testmedia.DecodeVideo(config.OutputPath, area)
 				require.Equal(t, expected, listPulseSeconds(t, video, err), area)

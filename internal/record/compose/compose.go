@@ -164,7 +164,8 @@ func (j *job) encodeVideo(ctx context.Context, names map[string]string) error {
 			return err
 		}
 	}
-	var arguments []string
+	// Each small filter would otherwise wake a thread on every core, for every frame.
+	arguments := []string{"-filter_complex_threads", "1"}
 	for _, c := range j.graph.clips {
 		// A new filter graph at each change of size would restart the generated background.
 		arguments = append(arguments, "-threads", "1", "-reinit_filter", "0", "-noautorotate", "-f", "matroska", "-i", "file:"+c.path)

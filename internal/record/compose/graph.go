@@ -3,7 +3,6 @@ package compose
 import (
 	"fmt"
 	"image"
-	"math"
 	"slices"
 	"strings"
 	"time"
@@ -32,13 +31,15 @@ func divideArea(area image.Rectangle, count int) (tiles []image.Rectangle) {
 	var size image.Point
 	bestColumnCount := 1
 	for columnCount := 1; columnCount <= count; columnCount++ {
-		candidate := image.Pt(area.Dx()/columnCount, area.Dy()/int(math.Ceil(float64(count)/float64(columnCount))))
-		if min(candidate.X*9, candidate.Y*16) > min(size.X*9, size.Y*16) {
+		candidate := image.Pt(area.Dx()/columnCount, area.Dy()/((count+columnCount-1)/columnCount))
+		if min(candidate.X*9, candidate.Y*16) >= min(size.X*9, size.Y*16) {
 			size, bestColumnCount = candidate, columnCount
 		}
 	}
-	// Chroma subsampling needs even coordinates.
-	size = image.Pt(max(size.X&^1, 2), max(size.Y&^1, 2))
+	// Chroma subsampling needs even coordinates. A tile is at most square, so that its name is near its picture.
+	size = image.Pt(max(size.X&^1, 2), max(min(size.X, size.Y)&^1, 2))
+	rowCount := (count + bestColumnCount - 1) / bestColumnCount
+	area.Min.Y += (area.Dy() - rowCount*size.Y) / 2 &^ 1
 	for index := range count {
 		corner := area.Min.Add(image.Pt(index%bestColumnCount*size.X, index/bestColumnCount*size.Y))
 		tiles = append(tiles, image.Rectangle{Min: corner, Max: corner.Add(size)})
