@@ -2,6 +2,7 @@ package record
 
 import (
 	"cmp"
+	"hash/crc32"
 	"log/slog"
 	"math/rand/v2"
 	"os"
@@ -241,10 +242,11 @@ func describeParticipant(streams ...stream) protocol.Participant {
 // streamState is what the publisher, the nodes and the SDK keep of a stream.
 type streamState struct {
 	stream
-	random         *rand.Rand
-	sequenceNumber uint16
-	layer          int
-	isInterrupted  bool
+	// clockRandom is apart from pathRandom, so that the clocks do not depend on the encoder's frame sizes.
+	clockRandom, pathRandom *rand.Rand
+	sequenceNumber          uint16
+	layer                   int
+	isInterrupted           bool
 	// timestampShift comes from the failovers.
 	timestampShift time.Duration
 	// captureOffset is the capture time minus the RTP time by the last report. The next one arrives at reportAt.
@@ -253,7 +255,11 @@ type streamState struct {
 }
 
 func (s *simulation) addStream(media signals, added stream) {
-	state := &streamState{stream: added, random: rand.New(rand.NewPCG(uint64(len(s.actions)), 1)), sequenceNumber: 65_000, reportAt: added.span.start + time.Second}
+	seed := uint64(crc32.ChecksumIEEE([]byte(added.track.ID)))
+	state := &streamState{
+		stream: added, clockRandom: rand.New(rand.NewPCG(seed, 1)), pathRandom: rand.New(rand.NewPCG(seed, 2)),
+		sequenceNumber: 65_000, reportAt: added.span.start + time.Second,
+	}
 	interval := testmedia.AudioInterval
 	if added.track.Kind.IsVideo() {
 		interval = testmedia.VideoInterval
@@ -284,7 +290,7 @@ func (s *simulation) addStream(media signals, added stream) {
 func (s *streamState) buildPackets(media signals, now time.Duration, index int) []*rtp.Packet {
 	isKeyframe := !s.track.Kind.IsVideo() || index%keyframeInterval == 0
 	if containsTime(s.failovers, now) && !s.isInterrupted {
-		s.timestampShift += time.Duration(s.random.Int64N(int64(100 * time.Millisecond)))
+		s.timestampShift += time.Duration(s.clockRandom.Int64N(int64(100 * time.Millisecond)))
 		s.reportAt = now + time.Second
 	}
 	if s.isInterrupted = containsTime(s.mutes, now) || containsTime(s.failovers, now) || s.isInterrupted && !isKeyframe; s.isInterrupted {
@@ -309,7 +315,7 @@ func (s *simulation) sendPacket(state *streamState, now, rtpTime time.Duration, 
 	state.sequenceNumber++
 	packet.SequenceNumber, packet.Timestamp = state.sequenceNumber, uint32(firstTimestamp+int64(rtpTime.Seconds()*clockRate+0.5))
 	if now >= state.reportAt {
-		wallTime := time.Duration(float64(now)*(1+state.wallDrift)) + time.Duration(state.random.ExpFloat64()*float64(state.reportNoise))
+		wallTime := time.Duration(float64(now)*(1+state.wallDrift)) + time.Duration(state.clockRandom.ExpFloat64()*float64(state.reportNoise))
 		if state.getWallOffset != nil {
 			wallTime += state.getWallOffset(now)
 		}
@@ -322,8 +328,8 @@ func (s *simulation) sendPacket(state *streamState, now, rtpTime time.Duration, 
 	if state.hasReport {
 		delivered.CaptureTime = lessonStart.Add(rtpTime + state.captureOffset)
 	}
-	arrival := now + state.delay + time.Duration(state.random.Float64()*float64(state.jitter))
-	if draw := state.random.Float64(); draw < state.lossFraction {
+	arrival := now + state.delay + time.Duration(state.pathRandom.Float64()*float64(state.jitter))
+	if draw := state.pathRandom.Float64(); draw < state.lossFraction {
 		return
 	} else if draw < 2*state.lossFraction {
 		arrival += 300 * time.Millisecond

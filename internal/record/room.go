@@ -5,9 +5,13 @@ package record
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
+	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,7 +23,6 @@ import (
 )
 
 const (
-	identity = "rsfu-recorder"
 	// tokenLifetime is short, because a room remembers each refused join until its token expires.
 	tokenLifetime = time.Minute
 	joinTimeout   = 15 * time.Second
@@ -37,6 +40,13 @@ const (
 )
 
 var errDiskSlow = fmt.Errorf("the disk is more than %s or %d MiB behind", maxInboxAge, maxInboxBytes>>20)
+
+// getIdentity names the host, so that a webhook tells which disk has a part. Its random end keeps a participant who
+// chooses their own identity from replacing the recorder's session.
+var getIdentity = sync.OnceValue(func() string {
+	hostname, _ := os.Hostname()
+	return fmt.Sprintf("recorder-%.64s-%.12s", hostname, strings.ToLower(rand.Text()))
+})
 
 // Failure is the error of a recording that could not be saved. The room's backend gets it in a webhook.
 type Failure struct {
@@ -99,7 +109,7 @@ func startRecording(ctx context.Context, config Config, room string) (_ *recordi
 	clientConfig := r.inbox.bindCallbacks(client.Config{URLs: config.URLs})
 	clientConfig.VideoPreferences = &protocol.Preferences{Default: protocol.VideoPreference{MaxHeight: config.VideoHeight}}
 	clientConfig.Token, err = config.Signer.Sign(auth.Claims{
-		Room: room, Identity: identity, Kind: protocol.ParticipantRecorder, Grants: auth.Grants{Subscribe: true}, ExpiresAt: time.Now().Add(tokenLifetime),
+		Room: room, Identity: getIdentity(), Kind: protocol.ParticipantRecorder, Grants: auth.Grants{Subscribe: true}, ExpiresAt: time.Now().Add(tokenLifetime),
 	})
 	if err != nil {
 		return nil, err

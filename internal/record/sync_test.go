@@ -72,8 +72,9 @@ func TestLongLessonStaysSynchronized(t *testing.T) {
 	require.Greater(t, len(skews), int(end/testmedia.Period)/2)
 	require.LessOrEqual(t, max(slices.Max(skews), -slices.Min(skews)), maxSkew)
 	// No time is lost or added, and the publisher's clock does not pull it away from the other participants.
-	require.InDelta(t, (end + camera.delay/2).Seconds(), (video.Start + video.Duration).Seconds(), 0.15)
+	require.InDelta(t, end, audio.Start+audio.Duration, float64(testmedia.Period/4))
 	for _, pulse := range audio.Pulses {
+		require.Less(t, (audio.Start+pulse)%testmedia.Period, camera.delay+100*time.Millisecond, "pulse at %s", pulse)
 		require.False(t, containsTime(microphone.mutes, audio.Start+pulse), "pulse at %s", pulse)
 	}
 }

@@ -40,13 +40,13 @@ type interruption struct {
 	isActive  bool
 }
 
-// setActive returns the start of the gap if that has ended now.
+// setActive returns the start of the gap if that has ended now, and is long enough for the timeline.
 func (i *interruption) setActive(now time.Duration, isActive bool) (startedAt time.Duration, hasEnded bool) {
 	previous := *i
 	if isActive != previous.isActive {
 		*i = interruption{now, isActive}
 	}
-	return previous.startedAt, previous.isActive && !isActive
+	return previous.startedAt, previous.isActive && !isActive && now-previous.startedAt >= assembly.MinLossGap
 }
 
 func newWriter(part *archive.Part, startedAt time.Time, requestKeyframe func(trackID string)) *writer {

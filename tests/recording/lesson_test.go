@@ -47,12 +47,14 @@ func TestLessonWithFaultsAndMutesDecodesCompletely(t *testing.T) {
 	c.waitForRecording(directory, fileCount, testmedia.Period)
 	require.True(t, tutor.Room().IsRecording)
 	require.Len(t, tutor.Participants(), 2)
+	roster := c.waitForLesson(directory, "the part is readable", func(archive.SavedPart) bool { return true })[0].Entries[0].Participants
+	recorder := roster[slices.IndexFunc(roster, func(p protocol.Participant) bool { return p.Kind == protocol.ParticipantRecorder })]
 
 	c.waitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
 	c.waitForCall(student.SetMuted(student.camera.ID(), true))
 	mutedAt, crashed := time.Now(), c.findOwner(room)
 	crashed.Kill()
-	c.waitForCall(tutor.Send(protocol.MessageContent{Topic: "chat", Data: "private", To: []string{"rsfu-recorder", "../tutor"}}))
+	c.waitForCall(tutor.Send(protocol.MessageContent{Topic: "chat", Data: "private", To: []string{recorder.Identity, "../tutor"}}))
 	c.waitForCall(tutor.Send(protocol.MessageContent{Topic: "chat", Data: "public"}))
 	c.waitForRecording(directory, fileCount, testmedia.Period+time.Second)
 	unmutedAt := time.Now()

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// minLossGap and minSilenceGap are the shortest times without a frame that count as a Gap, with and without lost
+	// MinLossGap and minSilenceGap are the shortest times without a frame that count as a Gap, with and without lost
 	// packets. Both exceed the 400 ms between the packets of a silent microphone.
-	minLossGap    = 500 * time.Millisecond
+	MinLossGap    = 500 * time.Millisecond
 	minSilenceGap = time.Second
 )
 
@@ -147,7 +147,7 @@ func (t *Track) recordMedia(frameTime time.Duration) {
 // detectGap outputs the gap that ends at frameTime, if there is one.
 func (t *Track) detectGap(frameTime time.Duration) {
 	duration := frameTime - t.expectedSince
-	if !t.isMuted && (t.hasLoss && duration >= minLossGap || !t.mayBeIdle && duration >= minSilenceGap) {
+	if !t.isMuted && (t.hasLoss && duration >= MinLossGap || !t.mayBeIdle && duration >= minSilenceGap) {
 		t.output.Gaps = append(t.output.Gaps, Gap{Start: t.expectedSince, End: frameTime, HasLoss: t.hasLoss})
 	}
 	t.expectedSince, t.hasLoss = max(t.expectedSince, frameTime), false

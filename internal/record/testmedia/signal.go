@@ -78,7 +78,8 @@ func EncodeAudio() (audio Audio, _ error) {
 
 // EncodeVideo returns a noisy picture of 16:9, whose bitrate is about config.Kbps.
 func EncodeVideo(config VideoConfig) (Video, error) {
-	encoder := "libvpx -deadline realtime -auto-alt-ref 0 -keyint_min %[1]d -g %[1]d"
+	// The output of a real-time deadline would depend on the machine's load.
+	encoder := "libvpx -deadline good -cpu-used 5 -threads 1 -lag-in-frames 0 -auto-alt-ref 0 -keyint_min %[1]d -g %[1]d"
 	if config.Codec == protocol.CodecH264 {
 		encoder = "libx264 -profile:v baseline -tune zerolatency -threads 1 -sc_threshold 0 -g %d"
 	}
