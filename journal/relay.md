@@ -3,7 +3,7 @@
 ## Problem
 
 A room moved to serve a client that did not reach its owner. The owner fed one candidate node at a time, asked the clients to link there, and handed over if the move served more clients.
-That took about 900 lines and 25 timers, and had nine known issues: minutes without media in a large cluster, rooms that kept moving, and no service through a drained node.
+That took about 840 lines and 16 timers, and had nine known issues: minutes without media in a large cluster, rooms that kept moving, and no service through a drained node.
 It also could not tell a broken path from a client without CPU time. In `starved-clients`, all 12 moves were such relocations.
 
 ## Design
@@ -24,3 +24,29 @@ It also could not tell a broken path from a client without CPU time. In `starved
 The standby's takeover from an owner that no client reaches had three guesses about the cause: a quarter of the rooms, the owner's overload, and a delay. The owner's own silence replaces the first two.
 
 The tunnel also replaces the reports of ended sessions and refused joins, because the owner now gives its final answer itself.
+
+The relay has 13 timers: seven in the owner's record, one for the planned move, two for the return in each SDK, and three for its streams. The early takeover from a cut-off owner adds three.
+
+## Measurements
+
+All are from a shared machine, with `rsfu load run` or `overloadsim`.
+
+| Case | Result |
+| --- | --- |
+| `starved-clients` | 12 moves before, and none after |
+| `relayed-clients`, 60 ms RTT | No move. Audio returns after 570 ms (p50), because the standby hedges it, and all media after 1.4 s. About 700 ms of that is the owner's decision, and the rest is round trips: a new WebSocket, and a new transport |
+| Chromium on loopback | A gap of 0.9 s in its video. 4 s if only its media is blocked |
+| The model's `relayed-clients`: 30 nodes, 1,290 clients relayed at once | No move, and 1.1 s without media for each. About 9 cores in all, at an assumed 15 µs for each packet at each end. That cost is not measured |
+| The model's `relayed-zone` | 100 planned moves |
+
+## What was wrong at first
+
+- With a delay of 1 s for a client that may still be dialing, and a move after 3 s, a mass return moved 210 rooms in the model: clients reached other nodes first, and stayed relayed. The SDKs now return to the owner, and the delays are 2 s and 10 s.
+- An owner without CPU time still hears its clients, so its rooms stayed, at 235 client-seconds without media in the model. A late reply to the probe now counts too, which leaves 37.
+- The early takeover first waited for a ping on a standby link. Those are 2 s apart, and it gained nothing with 27 clients on each standby. Their packets now count too.
+
+## Left to do
+
+- The return to the owner replaces the transport, which costs a gap. ICE could select the direct candidate on the same transport, but the Go SDK never leaves a working address.
+- A tunnel on the standby link itself would save two round trips.
+- The overload model's heartbeats never tell of a silent media port, so only the simulator drives the early takeover.
