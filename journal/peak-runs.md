@@ -43,3 +43,20 @@ That is more than 40 of these links carry, so this test cannot be passed without
 
 **Question.** The node's overload controller, learned link capacities, evenly spread standbys and the relay each pass on one machine, with an emulated link of a fixed rate.
 Do they work together on 60 real links, whose rate varies with their hosts, and what limits the restore time then? The changes are now undone after 3 s, so the load stays at the stated 7.7 million packets a second.
+
+One run of c543c8a with default settings, 114 core-hours. The restore times are those of the 39,150 people on machines that were not starved, in seconds.
+
+| Phase | Limit | Measured | Why the last were last |
+| --- | --- | --- | --- |
+| One join: p50; p99 | 0.2 to 1.0 | 0.64; 8.1, and 176 at most | Their nodes took themselves for full, and deferred them |
+| Two crashes: p50; p99 | 0.15; 0.37 | 0.33; 0.58 and 0.28; 0.46 | |
+| Three pauses | 0.38; 0.60 | 0.44 to 0.45; 0.63 to 0.78 | |
+| A zone is lost | 0.38; 0.60 | 0.49; 45 | Survivors shed video, and the rooms did not go back when the zone returned. 14% of the audio was lost |
+
+The nodes' machines computed for 26% of the time, spent 30% in the kernel, were idle for 36% and lost 8% to their hosts, before and during the zone's loss alike.
+No room moved before the first fault, 21 moves were `unreachable`, and retransmissions stayed under 9% of the packets. 99% of the zone's rooms were claimed within 1 s. The new causes, worst first:
+
+1. **False link overloads.** Most nodes declared their link full before the zone was lost, typically at 85,000 to 150,000 packets a second, and several of them later carried over 200,000.
+   The likely trigger is a short stall of a link, or of the one machine with two thirds of a node's subscribers. So 1,300 videos a second were paused without a fault, joins waited, and no node seemed to have spare capacity.
+2. **Rooms returned too slowly.** 20 s after the zone's return, its nodes had at most 16 rooms each, while the survivors still shed a fifth of all packets.
+3. **The spread was still uneven,** with 7 to 98 rooms per survivor. Five survivors with an average share carried all of it, at 230,000 packets a second.
