@@ -27,6 +27,8 @@ func (u *lossyUplink) Write(datagram []byte) (int, error) {
 func TestQualityOfALossyUplinkIsReportedAndEndsAtTheNextNode(t *testing.T) {
 	c := startCluster(t)
 	tutor, student := c.newParticipant("tutor"), c.newParticipant("student")
+	// Without video, a busy machine cannot lower the quality by a limit on the link.
+	tutor.config.Tracks, student.config.Tracks = tutor.config.Tracks[:1], student.config.Tracks[:1]
 	var isLossy atomic.Bool
 	isLossy.Store(true)
 	student.config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {

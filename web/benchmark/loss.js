@@ -18,11 +18,12 @@ const { values: options, positionals } = parseArgs({
     runs: { type: "string", default: "3" },
     seconds: { type: "string", default: "120" },
     "loss-percent": { type: "string", default: "1" },
+    h264: { type: "boolean" },
     "rtt-ms": { type: "string", default: "40" },
   },
 });
 for (const [name, value] of Object.entries(options)) {
-  if (!/^\d+(\.\d+)?$/.test(value)) throw new RangeError(`--${name} is "${value}", expected a number`);
+  if (name !== "h264" && !/^\d+(\.\d+)?$/.test(value)) throw new RangeError(`--${name} is "${value}", expected a number`);
 }
 const [lossPercent, rttMs, durationMs] = [Number(options["loss-percent"]), Number(options["rtt-ms"]), 1000 * options.seconds];
 
@@ -73,9 +74,14 @@ async function measureAudio(fixture) {
 
 async function measureCamera(fixture, lossySender) {
   const [tutor, student] = [await joinMember(fixture, "tutor", rttMs), await joinMember(fixture, "student", rttMs)];
-  await tutor.page.evaluate(async () => {
-    await application.session.publish(await application.captureTrack("video", { width: 640, height: 360, frameRate: 30 }));
-  });
+  await tutor.page.evaluate(
+    async (preferredCodec) => {
+      const { LocalTrack } = await import("@wovenleaf/rsfu");
+      const { source } = await application.captureTrack("video", { width: 640, height: 360, frameRate: 30 });
+      await application.session.publish(new LocalTrack(source, { preferredCodec }));
+    },
+    options.h264 ? "h264" : "vp8",
+  );
   await student.waitForPlayback(1);
   await sleep(VIDEO_WARM_UP_MS);
   startLoss(lossySender === "node" ? student : tutor, lossySender);

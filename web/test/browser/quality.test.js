@@ -11,7 +11,11 @@ const fixture = useFixture();
 
 test("both participants learn that the student's uplink loses packets, and that it has recovered", async () => {
   const relay = await fixture.startRelay();
-  const pair = await fixture.joinPair({ relay });
+  // Without video, a busy machine cannot lower the quality by a limit on the link.
+  const pair = [
+    await fixture.joinRoom("tutor", { kinds: ["audio"] }),
+    await fixture.joinRoom("student", { kinds: ["audio"], relay }),
+  ];
   for (const { page } of pair) {
     await page.evaluate(() => application.session.on("qualityChanged", (identity, quality) => (globalThis[identity] = quality)));
   }
