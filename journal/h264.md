@@ -31,6 +31,7 @@ A new section that lists both codecs gets VP8, in any order, as it did at 22e163
 | **H.264 for the cameras of phones and tablets, until a subscriber lacks it** | Built |
 
 The owner commits `codec_fallback` when an attached subscriber lacks the codec of a track that allows it. The publisher moves the track to a VP8 section, and subscribers get a new section under the same track id, so their elements play on.
+In one run with a Chromium publisher and the real Firefox as the latecomer, the other subscriber's longest frame gap was 187 ms. On nodes of 22e1635, the same publisher played as VP8 without a warning.
 The change goes one way, which bounds it at one event per track. The cost is that a phone stays on VP8 after that subscriber has left, until it publishes a new track.
 
 `mediaCapabilities.encodingInfo` would tell whether the encoder is hardware, but it is asynchronous, and a track is described synchronously in its join. The user agent is used instead.
