@@ -45,5 +45,8 @@ The trial's own reader ignored cropping, which gives 368 rows for 360 and 192 fo
 
 An H.264 payload has no temporal layer, so a limited subscriber steps between spatial layers at the full frame rate.
 
+At 5% loss and 80 ms RTT, on either the uplink or the downlink, a Chromium camera needed no keyframe with either codec. H.264 played 30 frames/s and was frozen 0 to 2% of the time, and VP8 25 and 0 to 3.5%
+(`npm run benchmark:loss -- camera-downlink --h264`, runs of 15 s on a busy machine).
+
 ## VP9 and AV1
 Not added. VP9 has picture ids and references that a layer switch must rewrite, and AV1 needs the dependency descriptor for frame boundaries and temporal layers. Each would also be another reason for a fallback.

@@ -39,6 +39,8 @@ func (c *Client) reportModeration(before roster.Roster, event protocol.Event) {
 			c.emit(ModeratorMuteChanged{TrackID: track.ID, Muted: true})
 		case event.Type == protocol.EventUnmuted && event.TrackID == track.ID:
 			c.emit(ModeratorMuteChanged{TrackID: track.ID})
+		case event.Type == protocol.EventCodecFallback:
+			c.markIntentOutdated()
 		case event.Type == protocol.EventGrantsChanged && !event.Grants.CanPublish(track.Kind):
 			c.markIntentOutdated()
 			c.reportWithdrawnGrant(track)
