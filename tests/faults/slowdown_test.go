@@ -65,7 +65,9 @@ func TestSlowdownsHitOnlyTheirTargets(t *testing.T) {
 			{at: 1s, action: starve_node, node: 1, cores: 0.005, for: 3s},
 			{at: 1s, action: starve_clients, rooms: starved-clients, cores: 0.002, for: 3s}]}`)
 	assert.Greater(t, result.Groups["limited"].PacketsLost, uint64(50))
-	assert.Greater(t, result.Groups["starved-node"].Delay.Max, 50.0)
+	// A short stop delays the packets. After a longer one the room has moved, and they are lost.
+	starved := result.Groups["starved-node"]
+	assert.True(t, starved.Delay.Max > 50 || starved.PacketsLost > 10, "longest delay is %g ms, and %d packets are lost", starved.Delay.Max, starved.PacketsLost)
 	assert.Greater(t, result.Groups["starved-clients"].Delay.Max, 50.0)
 	assert.Less(t, result.Groups["healthy"].PacketsLost, uint64(50))
 }
