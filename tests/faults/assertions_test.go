@@ -81,8 +81,9 @@ func assertDurabilityChecked(t *testing.T, run *completedRun) {
 }
 
 func assertMessagesChecked(t *testing.T, run *completedRun) {
-	const messageCheck = 24
+	const messageCheck, attributeCheck = 24, 25
 	assert.Greater(t, run.countCases(messageCheck), 500, "messages and pages of the history")
+	assert.Greater(t, run.countCases(attributeCheck), 50, "attribute changes and joins with attributes")
 }
 
 // assertAllRestored applies to a scenario whose only fault with that action affects every participant.

@@ -23,11 +23,14 @@ type adminRequest struct {
 	precondition *string
 }
 
+// restoredGrants do not list the room's attributes, which the tokens' grants do.
+const restoredGrants = `{"publish": ["audio", "video", "screen", "screen_audio"], "subscribe": true, "send": ["*"], "attributes": {"own": ["hand", "name"]}}`
+
 // commandRequests have a format verb for the identity.
 var commandRequests = map[history.CommandKind]adminRequest{
 	history.Mute:          {method: http.MethodPost, path: "/participants/%s/mute", body: `{"kinds": ["audio"]}`},
 	history.WithdrawGrant: {method: http.MethodPut, path: "/participants/%s/grants", body: `{"publish": ["video", "screen"], "subscribe": true}`},
-	history.RestoreGrant:  {method: http.MethodPut, path: "/participants/%s/grants", body: `{"publish": ["audio", "video", "screen", "screen_audio"], "subscribe": true, "send": ["*"]}`},
+	history.RestoreGrant:  {method: http.MethodPut, path: "/participants/%s/grants", body: restoredGrants},
 	history.Remove:        {method: http.MethodDelete, path: "/participants/%s"},
 	history.Ban:           {method: http.MethodPut, path: "/bans/%s"},
 	history.Unban:         {method: http.MethodDelete, path: "/bans/%s"},

@@ -7,11 +7,14 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/chat"
 )
 
-// sendMessages runs beside runWorkload, through whichever session the participant has, so messages meet its bans and reloads.
+var chatSettings = chat.Settings{DurablePerMinute: 30, LossyPerMinute: 60, AttributeChangesPerMinute: 20, PrivateShare: 0.3, DataBytes: 400}
+
+// sendMessages runs beside runWorkload, through whichever session the participant has, so messages and attribute
+// changes meet its bans and reloads.
 func (p *participant) sendMessages(active, calls context.Context) {
 	var lastCall *client.Call
 	chat.User{
-		Settings: chat.Settings{DurablePerMinute: 30, LossyPerMinute: 60, PrivateShare: 0.3, DataBytes: 400},
+		Settings: chatSettings,
 		Random:   newGenerator(p.room.name + "/" + p.identity + "/messages").Rand,
 		RunWithSession: func(action func(*client.Session)) {
 			if session := p.session.Load(); session != nil {

@@ -87,6 +87,7 @@ func (p *participant) getRTT() time.Duration {
 
 func (p *participant) signToken() {
 	claims := auth.Claims{Room: p.room.name, Identity: p.identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(*duration + time.Hour)}
+	claims.Attributes, claims.Grants.Attributes = chatSettings.GetTokenAttributes(), chatSettings.GetAttributeGrants()
 	if p.index%3 == 2 {
 		claims.IssuedAt = claims.IssuedAt.Add(backendClockSkew)
 	}
@@ -103,7 +104,7 @@ func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
 	if needsNewToken {
 		p.signToken()
 	}
-	info := history.ClientInfo{Identity: p.identity, TokenID: p.tokenID, RTT: p.getRTT(), Observer: p.isObserver}
+	info := history.ClientInfo{Identity: p.identity, TokenID: p.tokenID, RTT: p.getRTT(), Observer: p.isObserver, Attributes: chatSettings.GetTokenAttributes()}
 	r := &sessionRecorder{Client: run.recorder.AddClient(p.room.name, info), run: run}
 	p.record = r
 	p.faults.setSession(r.Client)

@@ -22,13 +22,14 @@ var (
 	roomCount        = flag.Int("rooms", 3, "number of rooms with participants")
 	largestRoomSize  = flag.Int("largest-room", 6, "participants in the largest room; the nth room has an nth of them, and at least 3")
 	faultPattern     = flag.String("faults", "", "regular expression that selects the kinds of fault (default: all)")
+	hasRecorders = flag.Bool("recorders", false, "let hidden recorders join and leave each room")
 	binaryPath       = flag.String("binary", "", "rsfu executable (default: built from this checkout)")
 	outputDirectory  = flag.String("output-directory", "", "directory that keeps the logs and the history (default: a temporary one, which is kept after a failure)")
 	historyDirectory = flag.String("history", "", "check the history in this directory instead of running a cluster")
 )
 
 // requiredChecks must have examined a case in every run. The others need a particular fault or coincidence.
-var requiredChecks = []int{1, 6, 7, 8, 9, 11, 12, 13, 14, 17, 18, 19, 21, 22, 23, 24}
+var requiredChecks = []int{1, 6, 7, 8, 9, 11, 12, 13, 14, 17, 18, 19, 21, 22, 23, 24, 25}
 
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	directory := *historyDirectory

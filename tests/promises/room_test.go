@@ -53,6 +53,9 @@ func (r *room) runWorkload(active, calls context.Context) {
 		actors.Go(func() { p.sendMessages(active, calls) })
 	}
 	actors.Go(func() { r.pollState(active) })
+	if *hasRecorders {
+		actors.Go(func() { r.runRecorders(active, calls) })
+	}
 	r.moderateParticipants(active, calls)
 	actors.Wait()
 }

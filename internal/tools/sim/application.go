@@ -105,6 +105,8 @@ func (c *client) drawRequest() protocol.Request {
 		request := protocol.Request{Action: protocol.ActionUnpublish, TrackID: c.trackIDs[index]}
 		c.trackIDs = slices.Delete(c.trackIDs, index, index+1)
 		return request
+	case c.claims.Kind.IsHidden():
+		return protocol.Request{Action: protocol.ActionSubscribe, TrackID: "absent"}
 	default:
 		return protocol.Request{Action: protocol.ActionPublish, Track: new(c.createTrack())}
 	}

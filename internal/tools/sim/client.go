@@ -57,6 +57,7 @@ func (w *world) startClient(roomName, identity string) {
 	for range w.random.IntN(3) {
 		config.Join.Tracks = append(config.Join.Tracks, c.createTrack())
 	}
+	c.addAttributeClaims(&config.Join)
 	for _, host := range w.hosts {
 		config.URLs, c.partitions[host] = append(config.URLs, host.url), new(faultCount)
 	}

@@ -35,6 +35,7 @@ func (o *oracle) findDivergence() error {
 func compareClient(c *client, state room.State) error {
 	_, live := state.FindSession(c.secretHash)
 	self, _ := state.FindParticipant(c.claims.Identity)
+	visible := slices.DeleteFunc(state.Participants(), func(other protocol.Participant) bool { return isHiddenFrom(c, other.Identity) })
 	switch roster := c.machine.Roster(); {
 	case c.dead && live:
 		return errors.New("session has not expired")
@@ -42,7 +43,7 @@ func compareClient(c *client, state room.State) error {
 		return nil
 	case !live || c.state != clientstate.StateConnected || self.Presence != protocol.PresenceConnected:
 		return fmt.Errorf("state is %s, and the stored presence %q", c.state, self.Presence)
-	case roster.Sequence != state.Sequence || !reflect.DeepEqual(roster.Participants(), state.Participants()):
+	case roster.Sequence != state.Sequence || !reflect.DeepEqual(roster.Participants(), visible) || !reflect.DeepEqual(roster.Room, state.Room):
 		return fmt.Errorf("roster at %d differs from the store's at %d", roster.Sequence, state.Sequence)
 	}
 	if c.pendingQueryCount > 0 {

@@ -18,6 +18,8 @@ type messageOracle struct {
 	finalizedAt time.Duration
 	// sent is keyed by data.
 	sent map[string]*sentMessage
+	// attributes is nil in a run without them.
+	attributes *attributeOracle
 }
 
 type sentMessage struct {
@@ -83,6 +85,10 @@ func (o *messageOracle) restoreSkipped(history *roomHistory, c *client, event pr
 	}
 	committed := history.events[event.Sequence-1]
 	isBare := reflect.DeepEqual(event, protocol.Event{Sequence: committed.Sequence, Epoch: committed.Epoch, Type: protocol.EventSkipped})
+	if isBare && isHiddenFrom(c, committed.Identity) {
+		o.world.counts["hidden event skipped"]++
+		return committed
+	}
 	if !isBare || committed.Message == nil || o.findOriginal(committed.Message).isFor(c) {
 		failf("%s was sent %+v in place of a %s event", c, event, committed.Type)
 	}
@@ -92,6 +98,7 @@ func (o *messageOracle) restoreSkipped(history *roomHistory, c *client, event pr
 
 // checkPrivacy checks everything that a node writes to c, whether or not the SDK would accept it.
 func (o *messageOracle) checkPrivacy(c *client, message protocol.ServerMessage) {
+	checkRecorderHidden(c, message)
 	disclosed := slices.Clone(message.Lossy)
 	if message.History != nil {
 		disclosed = append(disclosed, message.History.Messages...)
@@ -165,8 +172,12 @@ func (o *messageOracle) checkPage(c *client, request historyRequest, page protoc
 	}
 }
 
-// checkBackendResult checks the accepted result of the backend's message.
+// checkBackendResult checks the accepted result of the backend's message or attribute change.
 func (o *messageOracle) checkBackendResult(command room.Moderation, result room.ModerationResult) {
+	if command.Attributes != nil {
+		o.attributes.checkBackendResult(command, result)
+		return
+	}
 	if saved := o.sent[command.Message.Data].sequence; saved != result.Sequence {
 		failf("message of the backend has the result %d, but the log has sequence %d", result.Sequence, saved)
 	}

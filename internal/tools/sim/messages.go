@@ -22,16 +22,20 @@ const maxFinalizationDelay = 300 * time.Millisecond
 func RunWithMessages(seed uint64, trace io.Writer) Result {
 	return runSeed(seed, trace, func(w *world, phase time.Duration) time.Duration {
 		w.messages = &messageOracle{world: w, finalizedAt: w.drawDuration(0, 2*joinDuration), sent: map[string]*sentMessage{}}
-		w.scheduleMessages()
-		if w.hasBackend {
-			w.schedule(w.drawDuration(joinDuration, phase), w.banSender)
-		}
-		w.scheduleFaults(phase)
-		if w.hasBackend {
-			w.scheduleModeration()
-		}
+		w.scheduleMessagesAndFaults(phase)
 		return phase
 	})
+}
+
+func (w *world) scheduleMessagesAndFaults(phase time.Duration) {
+	w.repeatWithClient(150*time.Millisecond, (*client).useMessages)
+	if w.hasBackend {
+		w.schedule(w.drawDuration(joinDuration, phase), w.banSender)
+	}
+	w.scheduleFaults(phase)
+	if w.hasBackend {
+		w.scheduleModeration()
+	}
 }
 
 // messageUser is the part of a client's application that uses messages.
@@ -42,21 +46,26 @@ type messageUser struct {
 	pendingQueryCount int
 }
 
-func (w *world) scheduleMessages() {
-	w.schedule(w.drawDuration(0, 150*time.Millisecond), func() {
+// repeatWithClient calls action with a random client at random intervals, until the quiet period.
+func (w *world) repeatWithClient(maxInterval time.Duration, action func(*client)) {
+	w.schedule(w.drawDuration(0, maxInterval), func() {
 		if w.quiet {
 			return
 		}
 		if len(w.clients) > 0 {
-			drawItem(w, w.clients).useMessages()
+			action(drawItem(w, w.clients))
 		}
-		w.scheduleMessages()
+		w.repeatWithClient(maxInterval, action)
 	})
+}
+
+func (c *client) canSendData() bool {
+	return c.hasMessagesEnabled && !c.dead && !c.leaving && !c.claims.Kind.IsHidden()
 }
 
 func (c *client) useMessages() {
 	w := c.world
-	if !c.hasMessagesEnabled || c.dead || c.leaving {
+	if !c.canSendData() {
 		return
 	}
 	switch choice := w.random.IntN(10); {
@@ -97,7 +106,7 @@ func (w *world) createMessage(roomName string, sender *client, isDurable bool) *
 
 // banSender bans a client just as it sends.
 func (w *world) banSender() {
-	if c := drawItem(w, w.clients); !w.quiet && c.hasMessagesEnabled && !c.dead && !c.leaving {
+	if c := drawItem(w, w.clients); !w.quiet && c.canSendData() {
 		w.startModeration(c.claims.Room, room.Moderation{Action: room.ModerationBan, Identity: c.claims.Identity})
 		c.sendMessages(40)
 	}

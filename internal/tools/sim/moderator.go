@@ -36,20 +36,15 @@ func (c *moderationCall) getEffectiveGrants() *protocol.Grants {
 }
 
 func (w *world) scheduleModeration() {
-	w.schedule(w.drawDuration(0, 2*time.Second), func() {
-		if w.quiet {
-			return
-		}
-		if len(w.clients) > 0 {
-			w.moderateClient(drawItem(w, w.clients))
-		}
-		w.scheduleModeration()
-	})
+	w.repeatWithClient(2*time.Second, w.moderateClient)
 }
 
 func (w *world) moderateClient(c *client) {
 	if w.oracle.getRoom(c.claims.Room).state.Instance == 0 {
 		return // The API answers not_found.
+	}
+	if c.claims.Kind.IsHidden() {
+		return
 	}
 	kinds := auth.AllGrants().Publish
 	index := w.random.IntN(len(kinds))
@@ -113,7 +108,7 @@ func (r *runningRoom) handleModerationReply(reply replica.ModerationReply) {
 	} else if *call.result != reply.Result {
 		failf("%+v had the results %+v and %+v", call.Moderation, *call.result, reply.Result)
 	}
-	if call.Message != nil {
+	if call.Action.CarriesData() {
 		w.messages.checkBackendResult(call.Moderation, reply.Result)
 		call.result, call.isConfirmed = &reply.Result, true
 		return

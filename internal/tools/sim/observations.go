@@ -172,6 +172,8 @@ func (o *oracle) checkEndReason(c *client, reason *protocol.Error) {
 			failf("leave of %s timed out, although it reached a node that could commit it for %s", c, c.longestLeaveDeliverable)
 		}
 	case reason.Code == protocol.CodeTokenExpired && !c.joined:
+	case (reason.Code == protocol.CodeRoomEmpty || reason.Code == protocol.CodeRecorderPresent) && c.claims.Kind.IsHidden() && !c.joined:
+		o.world.counts["refused: "+string(reason.Code)]++
 	case reason.Code == protocol.CodeTokenRevoked && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationRemove):
 	case reason.Code == protocol.CodeBanned && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationBan):
 	default:

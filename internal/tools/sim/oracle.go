@@ -74,6 +74,7 @@ func (o *oracle) recordCommit(commit store.Commit) {
 		history.events = append(history.events, event)
 		o.checkNewEvent(history, event)
 	}
+	o.world.messages.getAttributeOracle().checkState(commit.Room, history)
 }
 
 func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
@@ -97,6 +98,12 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	if event.Message != nil {
 		o.world.messages.checkCommitted(history, event)
 	}
+	if event.Attributes != nil {
+		o.world.messages.attributes.checkCommitted(history, event)
+	}
+	if event.Reason == protocol.CodeRoomEmpty {
+		o.checkEmptyRoom(history, event)
+	}
 	history.trackChangedAt[event.TrackID] = o.world.now
 	c := history.clients[event.Identity]
 	o.updateRestrictions(history, c, event)
@@ -115,7 +122,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	if event.Type == protocol.EventLeft {
 		c.endReason = event.Reason
 		o.world.counts["left: "+string(event.Reason)]++
-		wasRequested := event.Reason == protocol.CodeSessionLeft ||
+		wasRequested := event.Reason == protocol.CodeSessionLeft || event.Reason == protocol.CodeRoomEmpty ||
 			event.Reason == protocol.CodeSessionRemoved && o.world.wasModerated(c.claims.Room, event.Identity, room.ModerationRemove) ||
 			event.Reason == protocol.CodeBanned && o.world.wasModerated(c.claims.Room, event.Identity, room.ModerationBan) ||
 			event.Reason == protocol.CodeRoomClosed && o.world.wasModerated(c.claims.Room, "", room.ModerationClose)

@@ -1,4 +1,4 @@
-# Public, private and lossy messages and reads of the history, through a fault of each kind.
+# Public, private and lossy messages, reads of the history and changes of attributes, through a fault of each kind.
 name: messages
 duration: 15s
 media:
@@ -11,7 +11,7 @@ rooms:
     join_over: 200ms
     publish: {audio: 0.5}
     changes_per_minute: 10
-    messages: {durable_per_minute: 180, lossy_per_minute: 180, private: 0.3, bytes: 600}
+    messages: {durable_per_minute: 180, lossy_per_minute: 180, attribute_changes_per_minute: 90, private: 0.3, bytes: 600}
     network: {rtt: 40ms}
   - {name: drop-in, size: 4, node: 0, start_at: 0s, join_over: 6s, end_at: 8s, messages: {durable_per_minute: 180, private: 0.3, bytes: 600}}
 events:

@@ -1,4 +1,4 @@
-// Package chat is the message workload of one simulated user. The session's trace records it for the checker.
+// Package chat is the workload of messages and attribute changes of one simulated user. The session's trace records it for the checker.
 package chat
 
 import (
@@ -24,8 +24,8 @@ var topics = []string{"chat", "board"}
 
 // Settings describe what one user sends. The zero value sends nothing.
 type Settings struct {
-	// DurablePerMinute and LossyPerMinute are the rates of two Poisson processes.
-	DurablePerMinute, LossyPerMinute float64
+	// These are the rates of three Poisson processes.
+	DurablePerMinute, LossyPerMinute, AttributeChangesPerMinute float64
 	// PrivateShare is the fraction of the messages that go to one participant.
 	PrivateShare float64
 	// DataBytes is the size of each message's data, or of its unique prefix if that is longer.
@@ -38,7 +38,7 @@ type User struct {
 	Random *rand.Rand
 	// RunWithSession calls action if the user has a session.
 	RunWithSession func(action func(*client.Session))
-	// WatchCall gets the call of each durable message.
+	// WatchCall gets the call of each durable message and attribute change.
 	WatchCall func(*client.Call)
 }
 
@@ -47,7 +47,7 @@ func (u User) Run(ctx context.Context) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	readsPerMinute := u.DurablePerMinute * readShare
-	totalRate := u.DurablePerMinute + u.LossyPerMinute + readsPerMinute
+	totalRate := u.DurablePerMinute + u.LossyPerMinute + u.AttributeChangesPerMinute + readsPerMinute
 	for choice := 0.0; totalRate > 0; choice = u.Random.Float64() * totalRate {
 		u.RunWithSession(func(session *client.Session) {
 			switch {
@@ -56,6 +56,8 @@ func (u User) Run(ctx context.Context) {
 				reads.Go(func() { readHistory(ctx, session, query) })
 			case choice < readsPerMinute+u.DurablePerMinute:
 				u.WatchCall(session.Send(u.drawContent(session)))
+			case choice < readsPerMinute+u.DurablePerMinute+u.AttributeChangesPerMinute:
+				u.WatchCall(u.changeAttributes(session))
 			default:
 				_ = session.SendLossy(u.drawContent(session)) // A refused one is lost like any other.
 			}

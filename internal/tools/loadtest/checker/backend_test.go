@@ -74,9 +74,10 @@ func (b *builder) deliverWebhooks(editWebhooks func([]history.Webhook) []history
 	for _, event := range b.events {
 		before := state.copyParticipant(event.Identity)
 		_ = state.applyEvent(&event)
-		for _, summary := range listWebhooks(before, state.copyParticipant(event.Identity)) {
-			fields := strings.Split(summary, " ")
-			body := fmt.Sprintf(`{"type":%q,"data":{"number":%d,"sequence":%d,"session_id":%q,"track":{"id":%q}}}`, fields[0], len(webhooks)+1, event.Sequence, fields[1], fields[2])
+		for _, summary := range listWebhooks(before, state.copyParticipant(event.Identity), event.Type) {
+			fields := append(strings.Split(summary, " "), "", "")
+			body := fmt.Sprintf(`{"type":%q,"data":{"number":%d,"sequence":%d,"session_id":%q,"track":{"id":%q},"muted_by":%q}}`,
+				fields[0], len(webhooks)+1, event.Sequence, fields[1], fields[2], fields[4])
 			webhooks = append(webhooks, history.Webhook{ID: fmt.Sprint(len(webhooks)), Body: body, IsAuthentic: true, IsAccepted: true})
 		}
 	}
@@ -215,6 +216,6 @@ func TestModeratedLessonHasNoViolation(t *testing.T) {
 func TestListWebhooks(t *testing.T) {
 	before := protocol.Participant{SessionID: "old", Tracks: []protocol.Track{{ID: "a"}, {ID: "b", Muted: true}, {ID: "c"}}}
 	changed := protocol.Participant{SessionID: "old", Tracks: []protocol.Track{{ID: "a", Muted: true}, {ID: "b"}, {ID: "d"}}}
-	assert.Equal(t, []string{"track.muted old a", "track.published old d", "track.unmuted old b", "track.unpublished old c"}, listWebhooks(before, changed))
-	assert.Equal(t, []string{"participant.joined new ", "participant.left old "}, listWebhooks(protocol.Participant{SessionID: "old"}, protocol.Participant{SessionID: "new"}))
+	assert.Equal(t, []string{"track.muted old a by moderator", "track.published old d", "track.unmuted old b", "track.unpublished old c"}, listWebhooks(before, changed, protocol.EventModeratorMuted))
+	assert.Equal(t, []string{"participant.joined new ", "participant.left old "}, listWebhooks(protocol.Participant{SessionID: "old"}, protocol.Participant{SessionID: "new"}, protocol.EventReplaced))
 }

@@ -32,6 +32,9 @@ type builder struct {
 	events  []protocol.Event
 	state   roster
 	members []*member
+	roomInfo protocol.RoomInfo
+	// hiddenParticipants are only in the audit.
+	hiddenParticipants []protocol.Participant
 	sources map[string]*source
 
 	// alice publishes "microphone" and "camera", and bob publishes "voice".
@@ -184,7 +187,8 @@ func (b *builder) runQuietPeriod() {
 func (b *builder) auditAndClose() {
 	b.join(history.ClientInfo{Identity: "observer", Observer: true}).record.RecordRoster(b.listParticipants())
 	b.recorder.RecordAudit(roomName, history.Audit{
-		Instance: roomInstance, Sequence: b.getSequence(), Participants: b.listParticipants(), Events: b.events[len(b.events)-1:],
+		Instance: roomInstance, Sequence: b.getSequence(), Participants: append(b.listParticipants(), b.hiddenParticipants...),
+		Room: b.roomInfo, Events: b.events[len(b.events)-1:],
 	})
 	require.NoError(b.t, b.recorder.Close())
 }
@@ -224,7 +228,7 @@ func (m *member) attach(participants []protocol.Participant) {
 	}
 	welcome := protocol.Welcome{
 		Room: roomName, RoomInstance: roomInstance, Identity: m.identity, SessionID: m.sessionID,
-		TransportID: m.transportID, Node: m.node, Sequence: m.getSequence(), Participants: participants,
+		TransportID: m.transportID, Node: m.node, Sequence: m.getSequence(), Participants: participants, RoomInfo: m.roomInfo, Grants: memberGrants,
 	}
 	m.receive(protocol.ServerMessage{Welcome: &welcome})
 	m.record.RecordAttached(m.generation, m.epoch, welcome)

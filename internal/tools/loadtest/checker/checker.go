@@ -87,6 +87,7 @@ func (r *room) runChecks() Result {
 		r.checkReadSequences(log)
 	}
 	r.checkCommands()
+	r.checkAuditedRecorders()
 	r.checkReadBans()
 	r.checkUnclaimedJoins()
 	r.checkEpochOwners()
@@ -106,6 +107,7 @@ func (r *room) runChecks() Result {
 		}
 		r.checkEventDelivery(c)
 		r.checkReceivedMessages(c)
+		r.checkNoHiddenReceived(c)
 		r.checkRequests(c)
 		r.checkSession(c)
 		r.checkQuietConnection(c)

@@ -81,7 +81,7 @@ func (r *room) buildLogs() []*eventLog {
 		}
 	}
 	if log := logs[r.audit.Audit.Instance]; log != nil {
-		r.addEvents(log, nil, r.audit, r.audit.Audit.Events...)
+		r.addEvents(log, nil, r.audit, redactHidden(r.audit.Audit.Events)...)
 	}
 	return slices.SortedFunc(maps.Values(logs), func(a, b *eventLog) int { return cmp.Compare(a.instance, b.instance) })
 }

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -31,6 +32,7 @@ type replay struct {
 	*room
 	log   *eventLog
 	state roster
+	info protocol.RoomInfo
 	// exact is false from a missing event until the next snapshot.
 	exact    bool
 	previous *logEntry
@@ -53,10 +55,11 @@ func (r *room) replayLog(log *eventLog) {
 		}
 		for _, snapshot := range snapshots[current.sequence] {
 			if !p.exact {
-				p.state, p.exact = newRoster(snapshot.participants), true
+				p.state, p.info, p.exact = newRoster(snapshot.participants), *cmp.Or(snapshot.info, &p.info), true
 				p.updateAllTracks(current)
 			}
 			r.checkSnapshot(snapshot, p.state)
+			p.checkRoomInfo(snapshot)
 		}
 		for _, view := range views {
 			if p.exact {
@@ -95,10 +98,21 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 			"the epoch falls from %d to %d at sequence %d", p.previous.Epoch, entry.Epoch, entry.Sequence)
 	}
 	p.previous = entry
-	if isMessageOrSkipped(entry.Event) {
+	switch {
+	case isMessageOrSkipped(entry.Event):
 		p.applyMessageEntry(entry)
-		return
+		p.checkRecordingAnnounced(entry)
+	case entry.Type == protocol.EventAttributes && entry.Attributes != nil:
+		p.applyAttributeEntry(entry)
+	case entry.Type == protocol.EventRecording:
+		p.countCase(checkHidden)
+		p.info.IsRecording = entry.IsRecording
+	default:
+		p.applyParticipantEntry(entry, current)
 	}
+}
+
+func (p *replay) applyParticipantEntry(entry *logEntry, current commit) {
 	p.linkClient(entry)
 	p.linkRequest(entry)
 	p.linkCommand(entry)
@@ -113,6 +127,7 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 		p.reportViolation(check, entry.client, evidence{entry.seen}, "event %s is impossible: %v", formatJSON(entry.Event), err)
 	}
 	p.checkRestrictions(entry)
+	p.checkJoinAttributes(entry, before)
 	p.checkEventWebhooks(entry, before)
 	if current.client = entry.client; entry.Participant == nil {
 		current.requested = entry.getRequestTime()

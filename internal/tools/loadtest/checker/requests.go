@@ -17,6 +17,7 @@ var eventTypesByAction = map[protocol.Action]protocol.EventType{
 	protocol.ActionUnmute:      protocol.EventUnmuted,
 	protocol.ActionSubscribe:   protocol.EventSubscribed,
 	protocol.ActionUnsubscribe: protocol.EventUnsubscribed,
+	protocol.ActionSetAttributes: protocol.EventAttributes,
 	protocol.ActionLeave:       protocol.EventLeft,
 }
 

@@ -181,12 +181,20 @@ func (r roster) findDifference(other roster) (identity string, found bool) {
 	identities := slices.AppendSeq(slices.Collect(maps.Keys(r)), maps.Keys(other))
 	slices.Sort(identities)
 	for _, identity := range identities {
-		a, b := r[identity], other[identity]
-		if !hasSameMedia(a, b) || a.SessionID != b.SessionID || a.Name != b.Name || a.Presence != b.Presence {
+		if a, b := r[identity], other[identity]; !hasSameSession(a, b) || !hasSameAttributes(a, b) {
 			return identity, true
 		}
 	}
 	return "", false
+}
+
+// differsOnlyInAttributes takes a result of findDifference.
+func (r roster) differsOnlyInAttributes(other roster, identity string) bool {
+	return hasSameSession(r[identity], other[identity])
+}
+
+func hasSameSession(a, b *protocol.Participant) bool {
+	return hasSameMedia(a, b) && a.SessionID == b.SessionID && a.Presence == b.Presence
 }
 
 // hasSameMedia reports whether a and b exist and have the same tracks, mute flags and subscriptions.

@@ -18,6 +18,8 @@ func TestEveryCheckExaminesACase(t *testing.T) {
 	b.alice.resolveCollision(time.Second)
 	b.retryCommand(b.moderate(history.Mute, b.bob))
 	b.alice.saveMessage()
+	b.alice.saveAttributes(raiseHand, raiseHand)
+	b.startRecording()
 	b.readRoom(nil)
 	b.killOwner()
 	b.resumeAll()

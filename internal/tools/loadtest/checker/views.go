@@ -12,6 +12,8 @@ import (
 type snapshot struct {
 	record       *history.Record
 	participants []protocol.Participant
+	// info is nil if the record has none.
+	info *protocol.RoomInfo
 	// check is the one that fails if the roster differs from the events.
 	check checkID
 }
@@ -24,14 +26,14 @@ func (r *room) listSnapshots(log *eventLog) map[uint64][]snapshot {
 		if c.Observer {
 			check = r.selectDurabilityCheck(0)
 		}
-		snapshots[welcome.Sequence] = append(snapshots[welcome.Sequence], snapshot{c.attachments[0].welcome, welcome.Participants, check})
+		snapshots[welcome.Sequence] = append(snapshots[welcome.Sequence], snapshot{c.attachments[0].welcome, removeHidden(welcome.Participants), &welcome.RoomInfo, check})
 	}
 	if audit := r.audit.Audit; audit.Instance == log.instance {
-		snapshots[audit.Sequence] = append(snapshots[audit.Sequence], snapshot{r.audit, audit.Participants, r.selectDurabilityCheck(0)})
+		snapshots[audit.Sequence] = append(snapshots[audit.Sequence], snapshot{r.audit, removeHidden(audit.Participants), &audit.Room, r.selectDurabilityCheck(0)})
 	}
 	for _, record := range r.reads {
 		if record.Read.IsFinal && slices.ContainsFunc(log.clients, func(c *client) bool { return c.end >= record.Time }) {
-			snapshots[record.Read.Sequence] = append(snapshots[record.Read.Sequence], snapshot{record, record.Read.Participants, r.selectDurabilityCheck(0)})
+			snapshots[record.Read.Sequence] = append(snapshots[record.Read.Sequence], snapshot{record, removeHidden(record.Read.Participants), nil, r.selectDurabilityCheck(0)})
 		}
 	}
 	return snapshots
@@ -60,6 +62,8 @@ func (r *room) checkSnapshot(snapshot snapshot, expected roster) {
 	check, c := snapshot.check, r.findClient(expected[identity])
 	if hasResumed(c) && !hasSameMedia(expected[identity], actual[identity]) {
 		check = checkStateKept
+	} else if expected.differsOnlyInAttributes(actual, identity) {
+		check = checkAttributes
 	}
 	r.reportViolation(check, c, evidence{snapshot.record}, "the cluster's %s", describeDifference(identity, actual, expected))
 }

@@ -45,6 +45,8 @@ const (
 	checkIdempotency
 	checkWebhooks
 	checkMessages
+	checkAttributes
+	checkHidden
 )
 
 var checkTitles = [...]string{
@@ -72,6 +74,8 @@ var checkTitles = [...]string{
 	checkIdempotency:     "A repeated command changes nothing",
 	checkWebhooks:        "Each change has its webhooks, in order",
 	checkMessages:        "Messages reach exactly their audience",
+	checkAttributes: "Attributes follow their tokens, requests and grants",
+	checkHidden: "Recorders are hidden, and announced",
 }
 
 // evidence lists the records that show a violation. Nil elements are ignored.

@@ -16,6 +16,7 @@ type webhookBody struct {
 		Number, Sequence uint64
 		SessionID        string `json:"session_id"`
 		Track            protocol.Track
+		MutedBy string `json:"muted_by"`
 	}
 }
 
@@ -42,7 +43,7 @@ func (r *room) checkWebhookOrder() (summaries map[uint64][]string) {
 		}
 		if webhook.IsAccepted && number > lastAcceptedNumber {
 			lastAcceptedNumber = number
-			summaries[sequence] = append(summaries[sequence], summarizeWebhook(body.Type, body.Data.SessionID, body.Data.Track.ID))
+			summaries[sequence] = append(summaries[sequence], summarizeWebhook(body.Type, body.Data.SessionID, body.Data.Track.ID)+describeMuteSource(body.Data.MutedBy))
 			slices.Sort(summaries[sequence])
 		}
 	}
@@ -51,11 +52,15 @@ func (r *room) checkWebhookOrder() (summaries map[uint64][]string) {
 
 // checkEventWebhooks takes the participant of entry before it, and needs the state after it.
 func (p *replay) checkEventWebhooks(entry *logEntry, before protocol.Participant) {
+	p.compareWebhooks(entry, listWebhooks(before, p.state.copyParticipant(entry.Identity), entry.Type))
+}
+
+func (p *replay) compareWebhooks(entry *logEntry, expected []string) {
 	if !p.run.Settings.HasWebhooks || !p.exact || entry.seen.Time > p.quiet.start {
 		return
 	}
 	p.countCase(checkWebhooks)
-	if expected, actual := listWebhooks(before, p.state.copyParticipant(entry.Identity)), p.webhookSummaries[entry.Sequence]; !slices.Equal(actual, expected) {
+	if actual := p.webhookSummaries[entry.Sequence]; !slices.Equal(actual, expected) {
 		p.reportViolation(checkWebhooks, entry.client, evidence{entry.seen}, "event %d has the webhooks %q, expected %q", entry.Sequence, actual, expected)
 	}
 }
@@ -64,8 +69,17 @@ func summarizeWebhook(webhookType, sessionID, trackID string) string {
 	return fmt.Sprintf("%s %s %s", webhookType, sessionID, trackID)
 }
 
+func describeMuteSource(source string) string {
+	if source == "" {
+		return ""
+	}
+	return " by " + source
+}
+
+var muteSourceByEventType = map[protocol.EventType]string{protocol.EventMuted: "user", protocol.EventModeratorMuted: "moderator"}
+
 // listWebhooks returns the sorted summaries for a participant's change. An absent participant is the zero value.
-func listWebhooks(before, after protocol.Participant) (summaries []string) {
+func listWebhooks(before, after protocol.Participant, cause protocol.EventType) (summaries []string) {
 	if before.SessionID != after.SessionID && before.SessionID != "" {
 		summaries = append(summaries, summarizeWebhook("participant.left", before.SessionID, ""))
 	}
@@ -81,7 +95,7 @@ func listWebhooks(before, after protocol.Participant) (summaries []string) {
 		case !existed:
 			summaries = append(summaries, summarizeWebhook("track.published", after.SessionID, track.ID))
 		case track.Muted && !previous.Muted:
-			summaries = append(summaries, summarizeWebhook("track.muted", after.SessionID, track.ID))
+			summaries = append(summaries, summarizeWebhook("track.muted", after.SessionID, track.ID)+describeMuteSource(muteSourceByEventType[cause]))
 		case !track.Muted && previous.Muted:
 			summaries = append(summaries, summarizeWebhook("track.unmuted", after.SessionID, track.ID))
 		}

@@ -150,6 +150,8 @@ type ClientInfo struct {
 	Identity string `json:"identity"`
 	// TokenID, unless it is 0, is equal for the sessions of an identity that used the same token.
 	TokenID int `json:"token_id,omitempty"`
+	// Attributes are those of the token.
+	Attributes protocol.Attributes `json:"attributes,omitempty"`
 	// Group is the scenario's name for the rooms that are like this client's.
 	Group string `json:"group,omitempty"`
 	// Observer marks the fresh observer that joins after the quiet period.
@@ -196,6 +198,7 @@ type Audit struct {
 	Instance     int64                  `json:"instance,omitempty"`
 	Sequence     uint64                 `json:"sequence,omitempty"`
 	Participants []protocol.Participant `json:"participants,omitempty"`
+	Room protocol.RoomInfo `json:"room,omitzero"`
 	// Events is the untrimmed tail of the log.
 	Events []protocol.Event `json:"events,omitempty"`
 }

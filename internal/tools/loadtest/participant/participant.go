@@ -117,6 +117,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 		Identity: p.Plan.Identity, Group: p.Plan.Group.Name, Observer: p.Plan.IsObserver,
 		Lossy: network.IsLossy() || p.Plan.IsRateLimited, LosslessWhenQuiet: !network.IsLossy() && p.Plan.IsRateLimited,
 		RTT: network.RTT + network.Jitter, PinnedIdentity: p.Plan.PinnedIdentity, ExceedsNode: p.Plan.Group.ExceedsNode,
+		Attributes: p.getChatSettings().GetTokenAttributes(),
 	})
 	if kbps := p.link.GetDownlinkKbps(); kbps > 0 {
 		p.record.RecordDownlink(kbps)
@@ -143,6 +144,7 @@ func (p *Participant) signToken() (string, error) {
 		Room: p.Plan.Room, Identity: p.Plan.Identity, Grants: protocol.Grants{Publish: p.Plan.Kinds, Subscribe: true, Send: []string{protocol.AnyTopic}},
 		ExpiresAt: time.Now().Add(p.environment.TokenLifetime),
 	}
+	claims.Attributes, claims.Grants.Attributes = p.getChatSettings().GetTokenAttributes(), p.getChatSettings().GetAttributeGrants()
 	if index := p.Plan.Group.Node; index != scenario.AnyNode {
 		claims.Node = p.environment.NodeNames[index]
 	}

@@ -10,7 +10,7 @@ const (
 
 // Messages describe what each participant of a group sends. It has the fields of chat.Settings.
 type Messages struct {
-	DurablePerMinute, LossyPerMinute float64
+	DurablePerMinute, LossyPerMinute, AttributeChangesPerMinute float64
 	PrivateShare                     float64
 	DataBytes                        int
 }
@@ -20,6 +20,7 @@ func (m *Messages) parse(v value) {
 	v.parseFields(
 		optional("durable_per_minute", func(v value) { m.DurablePerMinute = v.parseNumber(0, maxMessagesPerMinute) }),
 		optional("lossy_per_minute", func(v value) { m.LossyPerMinute = v.parseNumber(0, maxMessagesPerMinute) }),
+		optional("attribute_changes_per_minute", func(v value) { m.AttributeChangesPerMinute = v.parseNumber(0, maxMessagesPerMinute) }),
 		optional("private", func(v value) { m.PrivateShare = v.parseFraction() }),
 		optional("bytes", func(v value) { m.DataBytes = v.parseInteger(1, maxMessageBytes) }),
 	)

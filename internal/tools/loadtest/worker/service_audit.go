@@ -96,6 +96,6 @@ func readAudit(ctx context.Context, source store.Store, roomName string) (histor
 	}
 	return history.Audit{
 		Instance: restored.State.Instance, Sequence: restored.State.Sequence,
-		Participants: restored.State.Participants(), Events: restored.Events,
+		Participants: restored.State.Participants(), Room: restored.State.Room, Events: restored.Events,
 	}, nil
 }
