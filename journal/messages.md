@@ -45,8 +45,12 @@ A takeover therefore [takes as long](../docs/performance.md#messages) with 10,00
 **Retention.** A room's log lives for up to 48 hours after its lesson. Keeping the history that long would be 17 GB at the peak, so segments have their own expiry, an hour after the room empties.
 An idle room moves its last messages into a segment before it is released, so that its snapshot has none.
 
-**A full history refuses; it does not drop the oldest.** Dropping would corrupt a whiteboard for late joiners, and would let a sender flush what it had written. The cost is that one participant can fill the room's 32 MiB in 10 minutes.
-A quota per identity would need state for every identity that has ever sent, and was left out.
+**A full history refuses; it does not drop the oldest.** Dropping would corrupt a whiteboard for late joiners, and would let a sender flush what it had written.
+
+**A share per sender.** At first one participant could fill the room's 32 MiB in 10 minutes, after which nobody could send. A fixed quota either stops a tutor's long whiteboard or lets four students fill the room.
+A sender may instead hold as many bytes as remain free, which is the rule by which switches share a packet buffer: one flooder stops at 16 MiB, the next at 8, and whoever has sent little can still send.
+Exact counts would need state for every identity that has ever sent, and one total per sender could not follow the expiry of old messages. Each span therefore keeps a Misra-Gries summary of its 16 largest senders.
+It never counts too much, and too little by at most a seventeenth of the span. That adds about 16 bytes per sender and span to a snapshot, and 25 kB at most.
 
 **The store's quota.** 6,000 rooms of 32 MiB are far above it, and a full store stops joins and bans. Nodes therefore read the database's size every 5 s, and refuse messages from 73% of the quota: after the alert at 70%, and before the webhook backlog evicts at 75%.
 

@@ -51,6 +51,8 @@ type class struct {
 	*benchmark
 	room     string
 	sessions []*client.Session
+	// identities are those of sessions, in any order. Only measureAttributes sets them.
+	identities []string
 	// acknowledgements has the time from each Send to its outcome, and deliveries that to each callback.
 	acknowledgements, deliveries latencies
 	ownerName                    atomic.Value
@@ -73,8 +75,10 @@ func (b *benchmark) startClass(ctx context.Context, size int) (*class, error) {
 
 // joinRoom gives the session an identity of the length of a UUID, and a name.
 func (c *class) joinRoom(ctx context.Context) (*client.Session, error) {
+	grants := auth.AllGrants()
+	grants.Attributes = attributeGrants
 	token, err := c.cluster.Key.Sign(auth.Claims{
-		Room: c.room, Identity: "student-0-" + rand.Text(), Name: "Student Name", Grants: auth.AllGrants(), ExpiresAt: time.Now().Add(time.Hour),
+		Room: c.room, Identity: "student-0-" + rand.Text(), Name: "Student Name", Grants: grants, ExpiresAt: time.Now().Add(time.Hour),
 	})
 	if err != nil {
 		return nil, err

@@ -44,12 +44,17 @@ func sendLargestMessages(ctx context.Context, session *client.Session) {
 	}
 }
 
+func (b *benchmark) newAdminClient() (admin.Client, error) {
+	token, err := admin.DeriveToken(b.cluster.Key)
+	return admin.Client{URL: b.cluster.Nodes[0].AdminURL, Token: token, HTTP: http.DefaultClient}, err
+}
+
 func (c *class) measureBans(ctx context.Context, label string) error {
-	token, err := admin.DeriveToken(c.cluster.Key)
+	api, err := c.newAdminClient()
 	if err != nil {
 		return err
 	}
-	api, describeCPU := admin.Client{URL: c.cluster.Nodes[0].AdminURL, Token: token, HTTP: http.DefaultClient}, c.startCPUMeter()
+	describeCPU := c.startCPUMeter()
 	var bans latencies
 	for end := time.Now().Add(c.Duration); time.Now().Before(end); time.Sleep(banInterval) {
 		startedAt := time.Now()

@@ -1,4 +1,4 @@
-// Command messages measures durable messages, lossy messages and the history on a local cluster, through the Go SDK.
+// Command messages measures durable messages, lossy messages, the history and attributes on a local cluster, through the Go SDK.
 // docs/performance.md describes each case and has its results.
 package main
 
@@ -19,7 +19,7 @@ import (
 )
 
 type options struct {
-	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,flood,takeover,storage" help:"Cases to run: durable, lossy, history, flood, takeover, storage. The default is all."`
+	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,flood,takeover,storage,attributes" help:"Cases to run: durable, lossy, history, flood, takeover, storage, attributes. The default is all."`
 	Duration     time.Duration `default:"20s" help:"Length of each measurement of latency."`
 	Participants int           `default:"40" help:"Size of the class."`
 	DurableRate  int           `default:"100" help:"Durable messages a second, in the whole class."`
@@ -48,6 +48,7 @@ type benchmark struct {
 var runByCase = map[string]func(*benchmark, context.Context) error{
 	"durable": (*benchmark).measureDurable, "lossy": (*benchmark).measureLossy, "history": (*benchmark).measureHistory,
 	"flood": (*benchmark).measureFlood, "takeover": (*benchmark).measureTakeover, "storage": (*benchmark).measureStorage,
+	"attributes": (*benchmark).measureAttributes,
 }
 
 func main() {
@@ -76,7 +77,7 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) error {
 	}
 	defer cluster.Close()
 	if len(o.Cases) == 0 {
-		o.Cases = []string{"durable", "lossy", "history", "flood", "takeover", "storage"}
+		o.Cases = []string{"durable", "lossy", "history", "flood", "takeover", "storage", "attributes"}
 	}
 	for _, name := range o.Cases {
 		if err := runByCase[name](&benchmark{options: o, cluster: cluster, output: output}, ctx); err != nil {

@@ -4,6 +4,8 @@ export interface Login {
   room: string;
   identity: string;
   name: string;
+  /** `rsfu dev` signs whichever role the page asks for. */
+  role: string;
 }
 
 export interface NodeStatus {

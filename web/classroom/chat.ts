@@ -3,22 +3,21 @@
 import type { Message, Session } from "../src/index.js";
 import { createElement, getElement, showError } from "./dom.js";
 
-const TOPIC = "chat";
+export const CHAT_TOPIC = "chat";
 
 /** Must precede the join, so that no message is missed. */
 export function enableChat(session: Session): void {
   const form = getElement("chat-form") as HTMLFormElement;
   const input = getElement("chat-input") as HTMLInputElement;
   getElement("chat-messages").replaceChildren();
-  session.on("message", (message) => message.topic === TOPIC && showMessage(message));
-  session.on("ended", () => (getElement("chat").hidden = true));
+  session.on("message", (message) => message.topic === CHAT_TOPIC && showMessage(message));
   form.onsubmit = (event) => {
     event.preventDefault();
     const text = input.value;
     const pendingItem = getElement("chat-pending").appendChild(createElement("li", "", text));
     input.value = "";
     session
-      .send(TOPIC, text)
+      .send(CHAT_TOPIC, text)
       .catch((error: unknown) => {
         input.value ||= text;
         showError(error);
@@ -27,14 +26,8 @@ export function enableChat(session: Session): void {
   };
 }
 
-/** Shows the chat with the messages from before the join. */
-export async function showChatHistory(session: Session): Promise<void> {
-  getElement("chat").hidden = false;
-  for await (const message of session.readHistory({ topic: TOPIC })) showMessage(message);
-}
-
 /** Inserts by sequence, because new messages can arrive while the history is read. */
-function showMessage({ sequence, name = "Notice", data, to }: Message): void {
+export function showMessage({ sequence, name = "Notice", data, to }: Message): void {
   const list = getElement("chat-messages");
   const item = createElement(
     "li",

@@ -1,7 +1,8 @@
 /** The user's own tile, and the buttons that change what is published. */
 
 import { LocalTrack, type Session } from "../src/index.js";
-import { getElement, setClickHandler, showError } from "./dom.js";
+import { captureCameraAgain, releaseCameraIfMuted } from "./camera.js";
+import { getElement, renderToggle, setClickHandler, showError } from "./dom.js";
 import { Tile } from "./tile.js";
 
 /** With any of the filters for speech, Chromium captures one channel. */
@@ -9,7 +10,7 @@ const MUSIC_CONSTRAINTS = { echoCancellation: false, noiseSuppression: false, au
 /** Offers the audio of a tab only: that of the whole system would send the call back to its participants. */
 const DISPLAY_OPTIONS = { audio: MUSIC_CONSTRAINTS, systemAudio: "exclude", windowAudio: "exclude" };
 
-export function showLocalParticipant(session: Session, name: string, tracks: LocalTrack[]): void {
+export function showLocalParticipant(session: Session, identity: string, tracks: LocalTrack[]): void {
   const microphone = tracks.find((track) => track.kind === "audio");
   const camera = tracks.find((track) => track.kind === "video");
   const tile = new Tile("camera");
@@ -18,29 +19,48 @@ export function showLocalParticipant(session: Session, name: string, tracks: Loc
   const renderState = (): void => {
     const isMuted = !isSending(microphone);
     const isCameraOff = !isSending(camera);
-    tile.renderState({ name: `${name} (you)`, badge: isMuted ? "muted" : "", showsVideo: !isCameraOff });
+    tile.renderState({
+      profile: session.profile,
+      note: "you",
+      badge: isMuted ? "muted" : "",
+      showsVideo: !isCameraOff,
+      isSpeaking: session.speakers.includes(identity),
+    });
     renderToggle("microphone", isMuted, isMuted ? "Unmute" : "Mute");
     renderToggle("camera", isCameraOff, isCameraOff ? "Start camera" : "Stop camera");
   };
+  // This follows a mute by the user, by a moderator, or from before a reload.
+  const handleMuteChange = (): void => {
+    if (camera) releaseCameraIfMuted(camera).catch(showError);
+    renderState();
+  };
   for (const [id, track] of Object.entries({ microphone, camera })) {
-    getElement(id).hidden = !track;
+    const button = getElement(id) as HTMLButtonElement;
+    button.hidden = !track;
     if (!track) continue;
-    setClickHandler(getElement(id), () => {
+    setClickHandler(button, async () => {
+      if (track === camera && track.muted) {
+        button.disabled = true;
+        await captureCameraAgain(track).finally(() => (button.disabled = false));
+        tile.video.srcObject = new MediaStream([track.source]);
+      }
       const change = session.setMuted(track, !track.muted);
-      renderState();
-      return change;
+      handleMuteChange();
+      await change;
     });
     session.on("localTrackUnpublished", (unpublished) => {
       if (unpublished !== track) return;
       track.source.stop();
-      getElement(id).hidden = true;
+      button.hidden = true;
       showError(`Your ${id} was disconnected, or a moderator has turned it off. Reload the page to try it again.`);
       renderState();
     });
   }
-  session.on("localTrackUpdated", renderState);
+  session.on("localTrackUpdated", handleMuteChange);
+  session.on("profileChanged", renderState);
+  session.on("speakersChanged", renderState);
   session.on("ended", () => tile.remove());
-  renderState();
+  handleMuteChange();
 }
 
 function isSending(track: LocalTrack | undefined): boolean {
@@ -87,9 +107,4 @@ export function enableScreenSharing(session: Session): void {
       });
     await Promise.all([...tracks].map(publishTrack));
   });
-}
-
-function renderToggle(id: string, isActive: boolean, label: string): void {
-  getElement(id).textContent = label;
-  getElement(id).classList.toggle("active", isActive);
 }

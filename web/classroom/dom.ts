@@ -1,3 +1,5 @@
+import { describeError } from "./errors.js";
+
 export function getElement(id: string): HTMLElement {
   const element = document.getElementById(id);
   if (!element) throw new Error(`the page has no element with id "${id}"`);
@@ -22,12 +24,13 @@ export function setBadge(badge: HTMLElement, state: string): HTMLElement {
   return badge;
 }
 
-export function formatError(error: unknown): string {
-  return error instanceof Error ? error.message : String(error);
+export function renderToggle(id: string, isActive: boolean, label: string): void {
+  getElement(id).textContent = label;
+  getElement(id).classList.toggle("active", isActive);
 }
 
 export function showError(error: unknown): void {
-  getElement("notice").textContent = formatError(error);
+  getElement("notice").textContent = describeError(error);
 }
 
 /** Runs `action` on each click of `button`, and shows its failure. */

@@ -1,18 +1,25 @@
 /** The example classroom that `rsfu dev` serves. Its page is in internal/tools/devserver/static. */
 
-import { LocalTrack, RsfuError, Session } from "../src/index.js";
+import { LocalTrack, Session } from "../src/index.js";
 import { fetchToken, type Login } from "./api.js";
-import { enableChat, showChatHistory } from "./chat.js";
+import { CAMERA_SIZE } from "./camera.js";
+import { CHAT_TOPIC, enableChat, showMessage } from "./chat.js";
 import { runClusterPanel } from "./cluster-panel.js";
 import { enableScreenSharing, showLocalParticipant } from "./controls.js";
-import { formatError, getElement, setBadge, setClickHandler, showError } from "./dom.js";
+import { getElement, setBadge, setClickHandler, showError } from "./dom.js";
+import { describeError } from "./errors.js";
+import { enableHands } from "./hands.js";
 import { showRemoteParticipants } from "./remote-tiles.js";
+import { BOARD_TOPIC, enableWhiteboard, showStroke } from "./whiteboard.js";
 
 /** A reload joins again with the stored identity, which replaces the session without a `left` event. */
 const LOGIN_STORAGE_KEY = "login";
-/** Precedes a name. Its identity outlives the login, so that the next join replaces a session whose leave has reached no node. */
+/**
+ * Precedes a name in `localStorage`, which stands in for an account. With the same identity, a join from a new tab replaces the
+ * session of a closed one instead of appearing beside it.
+ */
 const IDENTITY_KEY_PREFIX = "identity.";
-const DEVICE_CONSTRAINTS = { microphone: { audio: true }, camera: { video: { width: 640, height: 360 } } };
+const DEVICE_CONSTRAINTS = { microphone: { audio: true }, camera: { video: CAMERA_SIZE } };
 
 const joinForm = getElement("join-form") as HTMLFormElement;
 
@@ -29,7 +36,7 @@ async function captureTracks(): Promise<LocalTrack[]> {
 }
 
 async function joinClass(login: Login): Promise<void> {
-  joinForm.hidden = true;
+  showView("progress", "Joining the class…");
   getElement("notice").textContent = "";
   const credentials = await fetchToken(login);
   const tracks = await captureTracks();
@@ -38,52 +45,64 @@ async function joinClass(login: Login): Promise<void> {
   session.on("warning", console.warn);
   session.on("ended", (reason) => {
     for (const track of tracks) track.source.stop();
-    // The identity now belongs to a duplicate of this tab.
-    if (reason.code === "session_replaced") sessionStorage.removeItem(IDENTITY_KEY_PREFIX + login.name);
-    showJoinForm(login, reason.code === "session_left" ? "" : `The session has ended (${reason.message}).`);
+    showJoinForm(login, reason.code === "session_left" ? "" : describeError(reason));
   });
-  showLocalParticipant(session, login.name, tracks);
+  session.on("recordingChanged", (isRecording) => (getElement("recording").hidden = !isRecording));
+  showLocalParticipant(session, login.identity, tracks);
   showRemoteParticipants(session);
   enableScreenSharing(session);
   enableChat(session);
+  enableHands(session, login.identity);
+  enableWhiteboard(session);
   setClickHandler(getElement("leave"), () => {
     sessionStorage.removeItem(LOGIN_STORAGE_KEY);
+    showView("progress", "Leaving the class…");
     return session.leave();
   });
   setBadge(getElement("connection-state"), session.state);
   await session.join({ ...credentials, tracks });
   sessionStorage.setItem(LOGIN_STORAGE_KEY, JSON.stringify(login));
   getElement("room-name").textContent = login.room;
-  getElement("grid").hidden = getElement("controls").hidden = false;
-  showChatHistory(session).catch((error: unknown) => session.state !== "ended" && showError(error));
+  showView("class");
+  showHistory(session).catch((error: unknown) => session.state !== "ended" && showError(error));
+}
+
+/** Shows the chat and the strokes from before the join. */
+async function showHistory(session: Session): Promise<void> {
+  for await (const message of session.readHistory()) {
+    if (message.topic === CHAT_TOPIC) showMessage(message);
+    if (message.topic === BOARD_TOPIC) showStroke(session, message);
+  }
+}
+
+function showView(view: "form" | "progress" | "class", progressText = ""): void {
+  joinForm.hidden = view !== "form";
+  getElement("progress").textContent = progressText;
+  for (const id of ["media", "controls", "chat"]) getElement(id).hidden = view !== "class";
 }
 
 /** Does not reload the page, because the SDK may still be delivering a leave. */
-function showJoinForm({ name, room }: Login, notice: string): void {
+function showJoinForm({ name, room, role }: Login, notice: string): void {
   sessionStorage.removeItem(LOGIN_STORAGE_KEY);
-  for (const [field, value] of Object.entries({ name, room }))
+  for (const [field, value] of Object.entries({ name, room, role }))
     (joinForm.elements.namedItem(field) as HTMLInputElement).value = value;
-  getElement("grid").hidden = getElement("controls").hidden = true;
+  getElement("recording").hidden = true;
   getElement("room-name").textContent = "classroom";
   getElement("notice").textContent = notice;
   setBadge(getElement("connection-state"), "");
-  joinForm.hidden = false;
+  showView("form");
 }
 
 function startJoin(login: Login): void {
-  joinClass(login).catch((error: unknown) => {
-    const isTimeout = error instanceof RsfuError && error.code === "join_timeout";
-    const cause = isTimeout ? "no server responded" : formatError(error).trim();
-    showJoinForm(login, `Could not join the class (${cause}). Press Join to try again.`);
-  });
+  joinClass(login).catch((error: unknown) => showJoinForm(login, `Could not join the class. ${describeError(error)}`));
 }
 
 joinForm.onsubmit = (event) => {
   event.preventDefault();
-  const { name, room } = Object.fromEntries(new FormData(joinForm)) as Omit<Login, "identity">;
-  const identity = sessionStorage.getItem(IDENTITY_KEY_PREFIX + name.trim()) ?? crypto.randomUUID();
-  sessionStorage.setItem(IDENTITY_KEY_PREFIX + name.trim(), identity);
-  startJoin({ name: name.trim(), room: room.trim(), identity });
+  const { name, room, role } = Object.fromEntries(new FormData(joinForm)) as Omit<Login, "identity">;
+  const identity = localStorage.getItem(IDENTITY_KEY_PREFIX + name.trim()) ?? crypto.randomUUID();
+  localStorage.setItem(IDENTITY_KEY_PREFIX + name.trim(), identity);
+  startJoin({ name: name.trim(), room: room.trim(), role, identity });
 };
 
 const storedLogin = sessionStorage.getItem(LOGIN_STORAGE_KEY);

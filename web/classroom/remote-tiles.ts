@@ -6,6 +6,9 @@ import { Tile } from "./tile.js";
 const tiles = new Map<RemoteParticipant | RemoteTrack, Tile>();
 
 export function showRemoteParticipants(session: Session): void {
+  const renderParticipant = (participant: RemoteParticipant): void =>
+    renderTiles(participant, session.speakers.includes(participant.identity));
+  session.on("speakersChanged", () => session.participants.forEach(renderParticipant));
   session.on("participantJoined", (participant) => {
     tiles.set(participant, new Tile("camera"));
     renderParticipant(participant);
@@ -30,15 +33,18 @@ function attachTrack(track: RemoteTrack): void {
   const isAudio = track.kind === "audio" || track.kind === "screen_audio";
   if (isAudio) tile?.element.append(Object.assign(track.attach(), { id: `audio-${track.id}` }));
   else track.attach(tile?.video);
+  // A weak link carries the screen first, and then the tutor.
+  if (!isAudio) track.priority = track.kind === "screen" ? 2 : Number(track.participant.attributes.role === "tutor");
 }
 
-function renderParticipant(participant: RemoteParticipant): void {
-  const { name } = participant;
+function renderTiles(participant: RemoteParticipant, isSpeaking: boolean): void {
   const tracks = [...participant.tracks.values()];
   const showsVideo = tracks.some((track) => track.kind === "video" && isPlaying(track));
-  tiles.get(participant)?.renderState({ name, badge: chooseBadge(participant, tracks), showsVideo });
+  tiles.get(participant)?.renderState({ profile: participant, badge: chooseBadge(participant, tracks), showsVideo, isSpeaking });
   for (const track of tracks)
-    tiles.get(track)?.renderState({ name: `${name} (screen)`, badge: "", showsVideo: isPlaying(track) });
+    tiles
+      .get(track)
+      ?.renderState({ profile: participant, note: "screen", badge: "", showsVideo: isPlaying(track), isSpeaking: false });
 }
 
 function chooseBadge(participant: RemoteParticipant, tracks: RemoteTrack[]): string {

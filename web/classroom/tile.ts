@@ -1,35 +1,52 @@
+import type { ParticipantProfile } from "../src/index.js";
 import { createElement, getElement, setBadge } from "./dom.js";
+import { hasRaisedHand } from "./hands.js";
 
 export interface TileState {
-  name: string;
+  profile: ParticipantProfile;
+  /** Follows the name, in parentheses. */
+  note?: string;
   badge: string;
   showsVideo: boolean;
+  isSpeaking: boolean;
 }
 
-/** One cell of the video grid: a participant or a shared screen. */
+/** A participant in the video grid, or a shared screen on the stage above it. */
 export class Tile {
   readonly video = Object.assign(createElement("video", ""), { autoplay: true, muted: true, playsInline: true });
   readonly #avatar = createElement("span", "avatar");
   readonly #name = createElement("bdi", "name");
   readonly #badge = createElement("span", "badge");
+  readonly #hand = createElement("span", "hand", "hand raised");
   readonly element = createElement(
     "figure",
     "tile",
     this.#avatar,
     this.video,
-    createElement("figcaption", "", this.#name, this.#badge),
+    createElement("div", "badges", this.#badge, this.#hand),
+    createElement("figcaption", "", this.#name),
   );
 
   constructor(kind: "camera" | "screen") {
     this.element.classList.add(kind);
-    getElement("grid").append(this.element);
+    if (kind === "screen") {
+      getElement("stage").prepend(this.element);
+      this.element.title = "Double-click for full screen";
+      this.element.ondblclick = () =>
+        void (document.fullscreenElement ? document.exitFullscreen() : this.element.requestFullscreen());
+    } else {
+      getElement("grid").append(this.element);
+    }
     layOutGrid();
   }
 
-  renderState({ name, badge, showsVideo }: TileState): void {
-    const [initial = ""] = name;
+  renderState({ profile, note, badge, showsVideo, isSpeaking }: TileState): void {
+    const [initial = ""] = profile.name;
     this.#avatar.textContent = initial.toUpperCase();
-    this.#name.textContent = name;
+    this.#name.textContent = note ? `${profile.name} (${note})` : profile.name;
+    this.#hand.hidden = !hasRaisedHand(profile) || this.element.classList.contains("screen");
+    this.element.classList.toggle("speaking", isSpeaking);
+    this.element.classList.toggle("tutor", profile.attributes.role === "tutor");
     this.video.style.visibility = showsVideo ? "" : "hidden";
     setBadge(this.#badge, badge);
   }

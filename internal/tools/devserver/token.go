@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 const tokenLifetime = time.Hour
@@ -14,11 +15,24 @@ type tokenRequest struct {
 	Room     string `json:"room"`
 	Identity string `json:"identity"`
 	Name     string `json:"name"`
+	// Role, if set, asks for the classroom's attributes and grants.
+	Role string `json:"role"`
 }
 
 type tokenResponse struct {
 	Token string   `json:"token"`
 	URLs  []string `json:"urls"`
+}
+
+func (r tokenRequest) buildClaims() auth.Claims {
+	claims := auth.Claims{Room: r.Room, Identity: r.Identity, Name: r.Name, Grants: auth.AllGrants(), ExpiresAt: time.Now().Add(tokenLifetime)}
+	if r.Role != "" {
+		claims.Attributes, claims.Grants.Attributes.Own = protocol.Attributes{"role": r.Role}, []string{"hand", protocol.NameKey}
+	}
+	if r.Role == "tutor" {
+		claims.Grants.Attributes.Others, claims.Grants.Attributes.Room = []string{"hand"}, []string{"board"}
+	}
+	return claims
 }
 
 // handleToken does what an application's backend would, for any identity.
@@ -28,9 +42,7 @@ func (s *Server) handleToken(response http.ResponseWriter, request *http.Request
 		http.Error(response, "request body: "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	token, err := s.config.Key.Sign(auth.Claims{
-		Room: body.Room, Identity: body.Identity, Name: body.Name, Grants: auth.AllGrants(), ExpiresAt: time.Now().Add(tokenLifetime),
-	})
+	token, err := s.config.Key.Sign(body.buildClaims())
 	if err != nil {
 		http.Error(response, err.Error(), http.StatusBadRequest)
 		return

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { IS_FIREFOX } from "../support/browser.js";
+import { RSFU_BINARY } from "../support/cluster.js";
 import { useFixture } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
 
@@ -10,9 +12,16 @@ const ROOM_WITH_MARKUP = "<i>algebra</i>";
 
 const fixture = useFixture();
 
-async function joinClassroom(name, room) {
-  const page = await fixture.openPage(fixture.cluster.url);
-  await page.$eval("form", ({ elements }, name, room) => ([elements.name.value, elements.room.value] = [name, room]), name, room);
+async function joinClassroom(name, room, role) {
+  return submitJoinForm(await fixture.openPage(fixture.cluster.url), name, room, role);
+}
+
+async function submitJoinForm(page, name, room, role = "student") {
+  await page.$eval("form", ({ elements }, values) => ([elements.name.value, elements.room.value, elements.role.value] = values), [
+    name,
+    room,
+    role,
+  ]);
   await page.click("form button");
   await waitForText(page, "#connection-state", "connected");
   return page;
@@ -60,6 +69,71 @@ test("the chat shows markup as text, and a late joiner sees the earlier messages
     assert.deepEqual(await listMessages(page), [`Grace${NAME_WITH_MARKUP}`, "AdaHello"]);
     assert.equal(await page.$("img, b"), null);
   }
+});
+
+test("everyone sees one queue of hands, the whiteboard and the recording mark, also after a late join", async () => {
+  const listHands = (page) => page.$$eval("#hand-queue li", (items) => items.map(({ textContent }) => textContent));
+  const [tutor, student] = [
+    await joinClassroom("Grace", fixture.room, "tutor"),
+    await joinClassroom(NAME_WITH_MARKUP, fixture.room),
+  ];
+  await student.click("#hand");
+  await waitForText(tutor, "#hand-queue", NAME_WITH_MARKUP);
+  await tutor.click("#hand");
+  await tutor.click("#whiteboard");
+  const board = await (await student.waitForSelector("#board svg", { visible: true })).boundingBox();
+  await student.mouse.move(board.x + board.width / 4, board.y + board.height / 2);
+  await student.mouse.down();
+  await student.mouse.move(board.x + board.width / 2, board.y + board.height / 2, { steps: 3 });
+  await student.mouse.up();
+  await student.type("#chat-input", "saved after the stroke\n");
+  await waitForText(tutor, "#chat-messages", "saved after the stroke");
+  const token = execFileSync(
+    RSFU_BINARY,
+    ["token", `--key-file=${fixture.cluster.directory}/key`, `--room=${fixture.room}`, "--identity=r", "--kind=recorder"],
+    { encoding: "utf8" },
+  ).trim();
+  const { urls } = await fixture.cluster.fetchCredentials(fixture.room, "r");
+  await (await fixture.openParticipant()).join({ urls, token, kinds: [], autoSubscribe: false });
+
+  const late = await joinClassroom("Alan", fixture.room);
+  for (const page of [tutor, student, late]) {
+    await page.waitForSelector("#recording:not([hidden])");
+    await page.waitForSelector("#board polyline");
+    const strokes = await page.$$eval("#board polyline", (lines) =>
+      lines.map(({ points }) => points.getItem(points.length - 1).x),
+    );
+    assert.equal(strokes.length, 1);
+    assert.ok(Math.abs(strokes[0] - 800) < 10, `the stroke ends at x = ${strokes[0]}, expected the middle`);
+    assert.deepEqual(await listHands(page), [NAME_WITH_MARKUP, "Grace"]);
+    assert.equal(await page.$("img, b"), null);
+  }
+  assert.equal(await student.$("#lower-hands:not([hidden]), #whiteboard:not([hidden])"), null);
+  await tutor.click("#lower-hands");
+  await late.waitForSelector("#hands[hidden]");
+  assert.deepEqual([...tutor.errors, ...student.errors, ...late.errors], []);
+});
+
+test("stopping the camera releases it, and starting it plays again", async () => {
+  const [tutor, student] = [await joinClassroom("Grace", fixture.room), await joinClassroom("Ada", fixture.room)];
+  const source = await student.evaluateHandle(() => document.querySelector(".tile video").srcObject.getTracks()[0]);
+  await student.click("#camera");
+  await waitUntil("the camera is released", () => source.evaluate(({ readyState }) => readyState === "ended"));
+  const video = await tutor.waitForSelector(".tile:nth-child(2) video");
+  await waitUntil("the video is hidden", () => video.isHidden());
+  await student.click("#camera");
+  await waitUntil("the video is shown", () => video.isVisible());
+  await waitForNewFrames(video);
+  assert.deepEqual(student.errors, []);
+});
+
+test("a student who opens the page in a new tab replaces the session, and the first tab says so", async () => {
+  const first = await joinClassroom("Ada", fixture.room);
+  const second = await first.browserContext().newPage({ type: "window" });
+  await second.goto(fixture.cluster.url);
+  await submitJoinForm(second, "Ada", fixture.room);
+  await waitForText(first, "#notice", "You have joined this class in another tab.");
+  assert.equal((await second.$$(".tile")).length, 1);
 });
 
 test("a tile hides its video while the subscribe grant is withdrawn", async () => {

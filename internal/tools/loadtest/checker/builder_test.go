@@ -27,15 +27,15 @@ type builder struct {
 	recorder  *history.Recorder
 	now       history.Time
 
-	epoch   int64
-	node    protocol.Node
-	events  []protocol.Event
-	state   roster
-	members []*member
+	epoch    int64
+	node     protocol.Node
+	events   []protocol.Event
+	state    roster
+	members  []*member
 	roomInfo protocol.RoomInfo
 	// hiddenParticipants are only in the audit.
 	hiddenParticipants []protocol.Participant
-	sources map[string]*source
+	sources            map[string]*source
 
 	// alice publishes "microphone" and "camera", and bob publishes "voice".
 	alice, bob *member

@@ -33,7 +33,9 @@ func redactHidden(events []protocol.Event) []protocol.Event {
 
 // checkNoHiddenReceived checks everything on c's connections, whether or not its SDK has accepted it.
 func (r *room) checkNoHiddenReceived(c *client) {
-	revealsHidden := func(event protocol.Event) bool { return event.IsHidden || event.Participant != nil && isHidden(*event.Participant) }
+	revealsHidden := func(event protocol.Event) bool {
+		return event.IsHidden || event.Participant != nil && isHidden(*event.Participant)
+	}
 	for _, record := range c.received {
 		welcome := record.Received.Welcome
 		if slices.ContainsFunc(record.Received.Events, revealsHidden) || welcome != nil && slices.ContainsFunc(welcome.Participants, isHidden) {

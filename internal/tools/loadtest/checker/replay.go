@@ -32,7 +32,7 @@ type replay struct {
 	*room
 	log   *eventLog
 	state roster
-	info protocol.RoomInfo
+	info  protocol.RoomInfo
 	// exact is false from a missing event until the next snapshot.
 	exact    bool
 	previous *logEntry

@@ -11,14 +11,14 @@ import (
 )
 
 var eventTypesByAction = map[protocol.Action]protocol.EventType{
-	protocol.ActionPublish:     protocol.EventPublished,
-	protocol.ActionUnpublish:   protocol.EventUnpublished,
-	protocol.ActionMute:        protocol.EventMuted,
-	protocol.ActionUnmute:      protocol.EventUnmuted,
-	protocol.ActionSubscribe:   protocol.EventSubscribed,
-	protocol.ActionUnsubscribe: protocol.EventUnsubscribed,
+	protocol.ActionPublish:       protocol.EventPublished,
+	protocol.ActionUnpublish:     protocol.EventUnpublished,
+	protocol.ActionMute:          protocol.EventMuted,
+	protocol.ActionUnmute:        protocol.EventUnmuted,
+	protocol.ActionSubscribe:     protocol.EventSubscribed,
+	protocol.ActionUnsubscribe:   protocol.EventUnsubscribed,
 	protocol.ActionSetAttributes: protocol.EventAttributes,
-	protocol.ActionLeave:       protocol.EventLeft,
+	protocol.ActionLeave:         protocol.EventLeft,
 }
 
 func (c *client) listRequests() []*request {

@@ -74,8 +74,8 @@ var checkTitles = [...]string{
 	checkIdempotency:     "A repeated command changes nothing",
 	checkWebhooks:        "Each change has its webhooks, in order",
 	checkMessages:        "Messages reach exactly their audience",
-	checkAttributes: "Attributes follow their tokens, requests and grants",
-	checkHidden: "Recorders are hidden, and announced",
+	checkAttributes:      "Attributes follow their tokens, requests and grants",
+	checkHidden:          "Recorders are hidden, and announced",
 }
 
 // evidence lists the records that show a violation. Nil elements are ignored.

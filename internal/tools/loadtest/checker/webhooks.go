@@ -16,7 +16,7 @@ type webhookBody struct {
 		Number, Sequence uint64
 		SessionID        string `json:"session_id"`
 		Track            protocol.Track
-		MutedBy string `json:"muted_by"`
+		MutedBy          string `json:"muted_by"`
 	}
 }
 

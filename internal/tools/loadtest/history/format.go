@@ -198,7 +198,7 @@ type Audit struct {
 	Instance     int64                  `json:"instance,omitempty"`
 	Sequence     uint64                 `json:"sequence,omitempty"`
 	Participants []protocol.Participant `json:"participants,omitempty"`
-	Room protocol.RoomInfo `json:"room,omitzero"`
+	Room         protocol.RoomInfo      `json:"room,omitzero"`
 	// Events is the untrimmed tail of the log.
 	Events []protocol.Event `json:"events,omitempty"`
 }

@@ -11,8 +11,8 @@ const (
 // Messages describe what each participant of a group sends. It has the fields of chat.Settings.
 type Messages struct {
 	DurablePerMinute, LossyPerMinute, AttributeChangesPerMinute float64
-	PrivateShare                     float64
-	DataBytes                        int
+	PrivateShare                                                float64
+	DataBytes                                                   int
 }
 
 func (m *Messages) parse(v value) {
