@@ -60,3 +60,7 @@ A small change costs what a message does: one commit. The admin API adds its red
 
 ## Groups
 Breakout groups can be one more field of a participant, which one event sets for many, as here. Two functions then decide who gets what: `Roster.Subscriptions` with `findSubscription` for media, and `messages.Reader` for events and messages.
+
+## A wrong guess about `muted_by`
+This field of `track.muted` seemed harmless before the finalization, because a node of 22e1635 only omits it. But that node then repeats a webhook with another body, and
+`TestUpgradeRollbackAndSecondUpgrade` failed. The field is now stored only in format 3.

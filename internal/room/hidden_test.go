@@ -182,9 +182,12 @@ func TestNewClaimsAreRefusedBeforeTheFinalization(t *testing.T) {
 	require.Equal(t, newRoom().Batch, builder.Batch)
 }
 
-func TestMuteWebhookNamesItsSource(t *testing.T) {
+func TestMuteWebhookNamesItsSourceAfterTheFinalization(t *testing.T) {
 	builder := newRoom()
 	takeWebhooks(builder)
+	sendRequest(builder, bob, protocol.ActionMute, "b1")
+	require.Equal(t, []string{"track.muted bob"}, takeWebhooks(builder))
+	builder.MarkFinalized()
 	sendRequest(builder, bob, protocol.ActionMute, "b0")
 	moderateIdentity(builder, "alice", ModerationMute, protocol.KindScreen)
 	require.Equal(t, []string{"track.muted bob user", "track.muted alice moderator"}, takeWebhooks(builder))

@@ -81,6 +81,10 @@ func (b *BatchBuilder) AppendWebhooks() {
 			if webhook.Type == RoomFinished {
 				webhook.MessagesExpireAt = b.State.History.GetExpiry()
 			}
+			if !b.State.IsFinalized {
+				// The previous release would repeat the webhook without this field, and a repetition must have the same body.
+				webhook.MutedBy = ""
+			}
 			webhook.Number, webhook.Sequence, webhook.Time = b.State.LastWebhook+1, change.event.Sequence, b.Batch.Time
 			b.appendRecord(Record{Webhook: &webhook})
 		}

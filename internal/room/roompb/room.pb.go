@@ -1915,10 +1915,9 @@ type Webhook struct {
 	Kind                 string           `protobuf:"bytes,32,opt,name=kind,proto3" json:"kind,omitempty"`
 	Attributes           *AttributeChange `protobuf:"bytes,33,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Detail               string           `protobuf:"bytes,34,opt,name=detail,proto3" json:"detail,omitempty"`
-	// A reader that erases this sends the webhook without it.
-	MutedBy       string `protobuf:"bytes,35,opt,name=muted_by,json=mutedBy,proto3" json:"muted_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MutedBy              string           `protobuf:"bytes,35,opt,name=muted_by,json=mutedBy,proto3" json:"muted_by,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Webhook) Reset() {
