@@ -96,6 +96,8 @@ linters:
             - "**/internal/rtc/rtpstream/**"
             - "**/internal/rtc/congestion/**"
             - "**/internal/rtc/layers/**"
+            - "**/internal/rtc/indexgrant/**"
+            - "**/internal/rtc/mirror/**"
             - "**/internal/rtc/overload/**"
             - "!**/*.pb.go"
             - "!$test"

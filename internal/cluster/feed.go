@@ -58,6 +58,8 @@ type FeedReply struct {
 	Rooms     []FeedProgress `json:"rooms"`
 	// CanClaim tells that the node is ready, and has had the store for degradedOwnerTimeout.
 	CanClaim bool `json:"can_claim"`
+	// AcceptsMirrors advertises the peer call that mirrors transports. The drivers set and read it.
+	AcceptsMirrors bool `json:"accepts_mirrors,omitzero"`
 }
 
 // FeedProgress describes a node's replica of one room.

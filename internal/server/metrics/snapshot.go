@@ -7,6 +7,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/server/admission"
 	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/server/signaling"
@@ -22,6 +23,7 @@ type Snapshot struct {
 	TCPAdmission, WebSocketAdmission admission.Stats
 	Media                            forward.Stats
 	Peer                             peer.Stats
+	Mirror                           mirror.Counts
 	// CertificateExpiries are indexed by the certificate's role.
 	CertificateExpiries map[string]time.Time
 }
@@ -36,6 +38,7 @@ func (takeSnapshot snapshotCollector) Collect(output chan<- prometheus.Metric) {
 	sink(output).addNode(snapshot)
 	sink(output).addSignaling(snapshot)
 	sink(output).addMedia(snapshot.Media)
+	sink(output).addMirror(snapshot.Mirror)
 }
 
 // sink receives samples. The labels of its methods alternate between names and values.

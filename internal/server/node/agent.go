@@ -100,6 +100,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.SendExchangeReply:
 		peer.SendExchangeReply(effect)
 	case cluster.SendFeedReply:
+		effect.Reply.AcceptsMirrors = n.config.ShadowCheckpoints
 		peer.SendFeedReply(effect)
 	case cluster.SendConfirmation:
 		effect.Tag.(chan cluster.SendConfirmation) <- effect
@@ -128,7 +129,7 @@ func (n *node) executeAgentCall(effect cluster.Effect) {
 	case cluster.SendExchange:
 		n.sendToAgent(n.peers.SendExchange(n.ctx, effect))
 	case cluster.SendFeed:
-		n.sendToAgent(n.peers.SendFeed(n.ctx, effect))
+		n.sendToAgent(n.sendFeed(effect))
 	case cluster.SendWaitingReport:
 		// Reports are sent during a partition, so failures are expected. The next report repeats this one.
 		_ = n.peers.SendWaitingReport(n.ctx, effect)

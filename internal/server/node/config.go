@@ -48,6 +48,7 @@ type Config struct {
 	AdminListenAddress netip.AddrPort
 	Security
 	RoomSettings
+	Shadow
 
 	// Capacity is the most load that the node takes. If 0, it is derived from the cores.
 	Capacity int64

@@ -68,7 +68,8 @@ func (n *node) newClientServer() *http.Server {
 // servePorts serves each listener of ports until stop is called.
 func (n *node) servePorts(ports ports) (stop func(), err error) {
 	peerHandler, err := peer.NewHandler(n.config.Key, n.self.Incarnation, string(n.storeID), peer.Services{
-		Deliver: n.sendToAgent, AnswerProbe: n.relay.answerProbe, GetStatus: n.getStatus, Execute: n.executeCommand,
+		ReceiveMirror: n.getMirrorReceiver(),
+		Deliver:       n.sendToAgent, AnswerProbe: n.relay.answerProbe, GetStatus: n.getStatus, Execute: n.executeCommand,
 		ServeTunnel: n.signaling.ServeTunnel, ServeMediaStream: n.engine.ServeRelayStream,
 	})
 	if err != nil {

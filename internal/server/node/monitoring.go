@@ -28,6 +28,7 @@ func (n *node) newMonitoringHandler() (http.Handler, error) {
 func (n *node) takeSnapshot() metrics.Snapshot {
 	tcp, webSocket := n.signaling.AdmissionStats()
 	return metrics.Snapshot{
+		Mirror:  n.engine.GetMirrorCounts(),
 		Version: ReadVersion(), Host: n.config.Host, Zone: n.config.Zone,
 		Status: *n.agentStatus.Load(), DroppedLogLineCount: n.config.GetDroppedLogLineCount(),
 		Signaling: n.signaling.Stats(), TCPAdmission: tcp, WebSocketAdmission: webSocket, Media: n.engine.Stats(), Peer: n.peers.Stats(),

@@ -48,6 +48,7 @@ type node struct {
 	engine      *forward.Engine
 	signaling   *signaling.Server
 	peers       *peer.Client
+	mirrors     *peer.MirrorSender
 	relay       *relayDriver
 	heartbeats  *heartbeat.Monitor
 	handshakes  *tlsgate.Gate
@@ -199,6 +200,7 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 		return nil, err
 	}
 	n.peers, err = peer.NewClient(config.Key, config.Name, string(n.storeID), credentials.dialTLS)
+	n.mirrors = peer.NewMirrorSender(n.ctx, n.peers)
 	return n, err
 }
 

@@ -29,7 +29,8 @@ type roomDriver struct {
 	// storeStatus is the last one that the replica was given.
 	storeStatus replica.StoreStatus
 	// connections are those that the replica was given, and must be closed if it fails.
-	connections map[replica.ConnectionID]bool
+	connections  map[replica.ConnectionID]bool
+	mirrorTarget mirrorTarget
 }
 
 func (n *node) startReplica(id cluster.ReplicaID) {

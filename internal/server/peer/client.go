@@ -35,9 +35,9 @@ var ErrKeyRefused = errors.New("cluster key refused")
 // Client calls the peer API of other nodes.
 type Client struct {
 	// Each class of calls has its own connections, so that a vote or a probe never waits behind a snapshot or a command.
-	control, feeds, admin, tunnels, media *http.Client
-	counters                              *counters
-	header                                http.Header
+	control, feeds, admin, tunnels, media, mirrors *http.Client
+	counters                                       *counters
+	header                                         http.Header
 	// timeout bounds a call that the target answers without waiting.
 	timeout time.Duration
 }
@@ -61,6 +61,7 @@ func NewClient(key auth.Key, name, storeID string, tlsConfig *tls.Config) (*Clie
 		admin:    newPool(maxAdminConnections, tlsConfig, counters),
 		tunnels:  newPool(streamConnectionLimit, tlsConfig, counters),
 		media:    newPool(streamConnectionLimit, tlsConfig, counters),
+		mirrors:  newPool(maxFeedConnections, tlsConfig, counters),
 		counters: counters,
 		header:   http.Header{"Authorization": {"Bearer " + token}, "User-Agent": {"rsfu/" + name}, storeHeader: {storeID}},
 		timeout:  cluster.ProbeTimeout,
@@ -143,6 +144,8 @@ func (c *Client) selectPool(path string) *http.Client {
 	switch path {
 	case feedPath:
 		return c.feeds
+	case mirrorPath:
+		return c.mirrors
 	case commandPath, statusPath:
 		return c.admin
 	default:

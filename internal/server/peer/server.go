@@ -34,6 +34,8 @@ const (
 
 // Services are the parts of a node that serve its peers.
 type Services struct {
+	// ReceiveMirror may be nil.
+	ReceiveMirror MirrorReceiver
 	// Deliver passes a request to the agent. AnswerProbe does not wait for the agent, whose lateness must not look like a crash.
 	// Neither may block.
 	Deliver     func(cluster.Input)
@@ -68,6 +70,7 @@ func NewHandler(key auth.Key, incarnation, storeID string, services Services) (h
 	messages.Handle(exchangePath, newCallHandler(deliver, addExchangeTag))
 	messages.Handle(feedPath, newCallHandler(deliver, addFeedTag))
 	messages.Handle(commandPath, services.Execute)
+	messages.Handle(mirrorPath, services.ReceiveMirror)
 	mux := http.NewServeMux()
 	mux.Handle("POST /", requireStore(storeID, messages))
 	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {

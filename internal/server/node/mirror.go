@@ -1,0 +1,79 @@
+package node
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/forward"
+	"github.com/wovenleaf/rsfu/internal/server/peer"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+// Shadow holds the settings of shadow checkpoints. Its tags define their flags.
+type Shadow struct {
+	// ShadowCheckpoints measures how well a standby could continue its owner's transports, and what that would cost. It is
+	// off because no transport moves yet: users gain nothing, and the standby gets their SRTP keys. Turn it on, on all
+	// nodes, to evaluate a workload. journal/shadow-checkpoints.md has the results.
+	ShadowCheckpoints    bool   `help:"Experimental: send each room's SRTP keys and stream state to its standby, and count how well it predicts the forwarded packets. Media is not affected."`
+	ShadowSampleInterval uint32 `default:"256" placeholder:"COUNT" help:"Incoming packets per prediction of --shadow-checkpoints."`
+}
+
+// mirrorTarget is the standby to which a roomDriver's media is mirrored.
+type mirrorTarget struct {
+	mutex sync.Mutex
+	// node is zero while there is none. epoch and number name the newest standby that has been fed.
+	node   store.Node
+	epoch  int64
+	number uint64
+}
+
+// sendFeed also directs the mirror of each fed room to its standby, if that accepts one.
+func (n *node) sendFeed(send cluster.SendFeed) cluster.FeedResult {
+	result := n.peers.SendFeed(n.ctx, send)
+	if !n.config.ShadowCheckpoints {
+		return result
+	}
+	isAccepted := result.Reply.AcceptsMirrors && len(result.Reply.Rooms) == len(send.Feed.Rooms) && peer.CanSendKeys(send.Target)
+	for i, fed := range send.Feed.Rooms {
+		if driver := n.findRoomDriver(fed.Room); driver != nil && !fed.IsCandidate {
+			driver.directMirror(send.Target, fed, isAccepted && fed.Number != 0 && result.Reply.Rooms[i].HasReplica)
+		}
+	}
+	return result
+}
+
+func (d *roomDriver) directMirror(target store.Node, fed cluster.FeedRoom, isFollowing bool) {
+	current, epoch := &d.mirrorTarget, fed.Follow.Position.Epoch
+	current.mutex.Lock()
+	defer current.mutex.Unlock()
+	switch order := cmp.Or(cmp.Compare(epoch, current.epoch), cmp.Compare(fed.Number, current.number)); {
+	case !isFollowing && current.node == target:
+		current.node = store.Node{}
+		d.media.SetMirror(nil)
+	case isFollowing && (order > 0 || order == 0 && current.node != target):
+		current.node, current.epoch, current.number = target, epoch, fed.Number
+		d.media.SetMirror(&forward.MirrorConfig{
+			Epoch: epoch, SampleInterval: max(d.node.config.ShadowSampleInterval, 1),
+			Send: func(call forward.MirrorCall) { d.node.mirrors.QueueCall(target, d.id.Room, call) },
+		})
+	}
+}
+
+// getMirrorReceiver returns nil unless this node advertises that it accepts mirrors.
+func (n *node) getMirrorReceiver() peer.MirrorReceiver {
+	if !n.config.ShadowCheckpoints {
+		return nil
+	}
+	return func(roomName string, message []byte) []byte {
+		driver := n.findRoomDriver(roomName)
+		if driver == nil {
+			return nil
+		}
+		reply, err := driver.media.ReceiveMirror(message)
+		if err != nil {
+			n.logger.Debug("mirror message refused", "room", roomName, "error", err)
+		}
+		return reply
+	}
+}
