@@ -109,7 +109,7 @@ Audio therefore stops only if the standby, the store and the client's signaling 
 The package's tests run the real state machines. Any message may arrive late, repeatedly or never, any replica may activate or win a claim at any time, and a crashed standby's successor gets its messages.
 The audit knows nothing of grants. It records every encrypted datagram by nonce, and every accepted packet by the number that an RTP receiver derives. It also requires that the receiver accepts a complete flight from the newest replica.
 
-Its receiver follows libsrtp's `rdbx.c` and pion/srtp 3.1.3, which estimate an index alike, with windows of 1,024 and 64 packets. A test compares it with pion on 10,000 encrypted packets at the edges of the estimate. libsrtp was only read.
+Its receiver follows libsrtp's `rdbx.c` and pion/srtp 3.1.3, which estimate an index alike, with windows of 1,024 and 64 packets. A test compares it with pion on 10,000 encrypted packets at the edges of the estimate. libsrtp 2.5.0 agreed with it on 10,000 such packets too, in one run.
 
 The exhaustive search has 32 sequence numbers and one stream, and bounds the packets, updates, claims and grants, but not the deliveries. The random schedules have five nodes and three streams, and half of them use the real layout.
 In a fifth of them the client's reports are false, and only nonces are audited.
