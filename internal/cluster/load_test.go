@@ -125,7 +125,7 @@ func TestNodeThatShedsHandsOverEvenPinnedRooms(t *testing.T) {
 	require.Empty(t, filterRoomInputs[replica.PrepareHandover](u.fixture))
 
 	u.shedShare = 0.3
-	u.sampleFor(3500 * time.Millisecond)
+	u.sampleFor(5 * time.Second)
 	require.Len(t, filterRoomInputs[replica.PrepareHandover](u.fixture), 4)
 	require.InEpsilon(t, capacity/4, u.getPublishedRecord().Capacity, 0.01)
 }

@@ -23,8 +23,8 @@ const (
 	minCapacityShare = 0.25
 
 	// Shedding that has lasted for minSheddingDuration shows the node's capacity. That holds for learnedDuration after the
-	// shedding, and then doubles in every learnedDuration.
-	minSheddingDuration = 2 * time.Second
+	// shedding, and then doubles in every learnedDuration. The engine sheds for up to 2.5 s to test whether loss is its own.
+	minSheddingDuration = 3500 * time.Millisecond
 	learnedDuration     = time.Minute
 
 	// fullPacketBits and minPacketLoad describe the cheapest traffic, which bounds the load that a link can carry.

@@ -91,7 +91,7 @@ func TestSheddingShowsTheCapacityForAWhile(t *testing.T) {
 	n := newNode(capacity.Limits{})
 	n.load, n.packetsOut, n.shedPackets = 16_000, 160_000, 40_000
 	n.sample.IsShedding, n.sample.DeliveredPacketRate = true, 150_000
-	n.advanceTime(1500 * time.Millisecond)
+	n.advanceTime(3 * time.Second)
 	require.EqualValues(t, maxCapacity, n.GetCapacity())
 	require.Zero(t, n.GetExcessLoad(n.load))
 
@@ -126,7 +126,7 @@ func TestJoinsSlowDownAsTheLinkFills(t *testing.T) {
 func TestSheddingForCPUTimeSavesOnlyTheCostOfSending(t *testing.T) {
 	n := newNode(capacity.Limits{})
 	n.load, n.packetsOut, n.shedPackets, n.bytesOut, n.sample.IsShedding = 16_000, 100_000, 200_000, 0, true
-	n.advanceTime(2 * time.Second)
+	n.advanceTime(4 * time.Second)
 	const expected = 0.9 * (16_000 - 1.1*capacity.LoadPerCore)
 	require.InEpsilon(t, expected, n.GetCapacity(), 0.01)
 
@@ -136,7 +136,7 @@ func TestSheddingForCPUTimeSavesOnlyTheCostOfSending(t *testing.T) {
 	n.sample.IsShedding = false
 	n.advanceTime(time.Second)
 	n.load, n.sample.IsShedding = 8000, true
-	n.advanceTime(2 * time.Second)
+	n.advanceTime(4 * time.Second)
 	require.Less(t, n.GetCapacity(), int64(7000), "a later overload replaces it")
 }
 
@@ -162,7 +162,7 @@ func TestRoomsThatLeaveAFullLinkDoNotLowerItsCapacity(t *testing.T) {
 	n := newNode(capacity.Limits{})
 	n.load, n.packetsOut, n.shedPackets = 16_000, 150_000, 50_000
 	n.sample.IsShedding, n.sample.DeliveredPacketRate = true, 150_000
-	n.advanceTime(3 * time.Second)
+	n.advanceTime(4 * time.Second)
 	learned := n.GetCapacity()
 
 	n.load, n.packetsOut, n.shedPackets = 10_000, 100_000, 25_000

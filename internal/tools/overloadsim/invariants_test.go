@@ -103,8 +103,7 @@ func TestFullLinksAreRelievedAfterALongTrigger(t *testing.T) {
 	config := getTestConfig()
 	config.nodeCount = 2 * smallNodeCount
 	run := getRun(t, config, "full-links", 12*time.Second)
-	// Media pauses in the rooms whose replicas both lack the store; see TestKnownIssueMediaPausesIfBothReplicasLoseTheStore.
-	assert.Subset(t, []string{"client-seconds without media", "peer calls", "peer bytes"}, listFailedChecks(run.checks), run.tables)
+	assert.Empty(t, listFailedChecks(run.checks), run.tables)
 }
 
 func TestRoomsOfAFailedNodeOrZoneSpreadEvenly(t *testing.T) {
