@@ -29,6 +29,8 @@ load average near 2:
 The perfect link's cost is below this machine's noise. Shaping about doubles the cost, which is why perfect links bypass the queue.
 Generating and verifying one 625-byte packet takes 136 to 170 ns (`BenchmarkGenerateAndVerify`).
 
+The shaped link has since moved to [event loops](load-generator-cost.md), which replaced its goroutines and channels.
+
 ## Decisions
 
 - A gate is one atomic counter. A blocked TCP segment polls it every RTT + 200 ms, as a retransmission would. Waking at the
