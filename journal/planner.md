@@ -4,7 +4,8 @@
 In [the first run of the peak](peak-runs.md), one node's rooms went to 6 or 7 nodes and filled their links. A lost zone gave one survivor 113 rooms and another 6. When the zone returned, no room moved back for 20 s.
 Nothing moved a room because its node was overloaded. Rebalancing moved at most 8 rooms per node in 4 s, skipped pinned rooms, and shared a budget of 300 moves with the faults.
 
-Three functions of the agent chose planned moves, each with its own test of the target. `internal/cluster/planner` now makes these choices from one snapshot, and holds the budget. The claimers' decisions only ask it for a token.
+Three functions of the agent chose planned moves, each with its own test of the target. `internal/cluster/planner` now makes these choices from one snapshot, and holds the budget. A node that takes a room from a running owner asks it too. Five such takeovers had four different conditions, and now share one.
+The drain's choice of targets is still in the agent.
 
 ## Relief
 

@@ -60,7 +60,7 @@ func (a *Agent) advanceCutOffWatch(owner *suspect, reply *reachability.Reply) {
 			a.emit(SendToRoom{Room: name, Input: replica.AwaitClient{ID: int64(watch.awaitedAt)}})
 		case reply.NodeSilence+TickInterval < a.getSilenceTimeout(entry):
 			// The next probe is early enough.
-		case !a.degraded && a.canTakeOptionalRoom(name) && a.tryOptionalClaim(name):
+		case !a.degraded && a.tryOptionalClaim(name):
 			a.activateStandby(local, store.ClaimUnreachable)
 		}
 	}

@@ -59,7 +59,7 @@ func (a *Agent) sendHandovers() {
 func (a *Agent) handleHandover(handover Handover) {
 	for _, id := range handover.Rooms {
 		// The sender lacks the store, so it cannot judge the lateness or the budget. It repeats the request.
-		if handover.Reason == store.ClaimIsolated && (a.leases.isLatenessCommon || !a.tryOptionalClaim(id.Name)) {
+		if handover.Reason == store.ClaimIsolated && !a.tryOptionalClaim(id.Name) {
 			continue
 		}
 		if a.routes[id.Name] == nil && !a.acceptsMove(id.Name, handover.Reason) {

@@ -29,14 +29,19 @@ func (a *Agent) chargeOptionalClaims(update store.Update) {
 	}
 }
 
-// tryOptionalClaim reports whether the budget lets this node take the room name from a running owner.
-func (a *Agent) tryOptionalClaim(name string) bool {
-	return a.planner.TryMove(a.uptime, name, a.self.Incarnation)
+// describeTakeover returns what the planner needs to decide this node's claim of the room name.
+func (a *Agent) describeTakeover(name string) planner.Takeover {
+	owner, local := a.directory.nodes[a.directory.getOwner(name).Owner.Incarnation], a.replicas[name]
+	return planner.Takeover{
+		Room: name, Load: a.predictRoomLoad(name), IsMeasured: local != nil && local.fedLoad > 0,
+		Self:              planner.Node{ID: a.self.Incarnation, Load: a.load + a.pendingLoad, Capacity: a.meter.GetCapacity(), IsHealthy: !a.overloaded && !a.isStalling()},
+		IsOwnerOverloaded: owner != nil && owner.Overloaded, IsLatenessCommon: a.leases.isLatenessCommon,
+	}
 }
 
-// canTakeOptionalRoom reports whether this node is steady, and has spare capacity for the room name.
-func (a *Agent) canTakeOptionalRoom(name string) bool {
-	return !a.overloaded && !a.isStalling() && a.load+a.pendingLoad+a.predictRoomLoad(name) <= a.meter.GetCapacity()
+// tryOptionalClaim reports whether the planner lets this node take the room name from a running owner.
+func (a *Agent) tryOptionalClaim(name string) bool {
+	return a.planner.TryTakeover(a.uptime, a.describeTakeover(name))
 }
 
 // claimFromIsolatedOwners takes the rooms whose standby this node is from the owners that have lost the store.
@@ -61,10 +66,8 @@ func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
 	if lapse == nil {
 		return nil
 	}
-	if a.leases.findLapse(owner, maxIsolationDuration) == nil {
-		if !a.canTakeOptionalRoom(entry.Room) || a.leases.isLatenessCommon || !a.tryOptionalClaim(entry.Room) {
-			return nil
-		}
+	if a.leases.findLapse(owner, maxIsolationDuration) == nil && !a.tryOptionalClaim(entry.Room) {
+		return nil
 	}
 	return a.buildClaim(RoomID{Name: entry.Room, Epoch: entry.Epoch}, store.ClaimIsolated, lapse)
 }
@@ -73,7 +76,7 @@ func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
 func (a *Agent) evacuateStutteringOwners() {
 	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
 		local, owner := a.replicas[name], a.directory.nodes[a.directory.getOwner(name).Owner.Incarnation]
-		if owner != nil && owner.isStuttering && local.canActivate() && !a.maySplitRoom(local) && a.canTakeOptionalRoom(name) && a.tryOptionalClaim(name) {
+		if owner != nil && owner.isStuttering && local.canActivate() && !a.maySplitRoom(local) && a.tryOptionalClaim(name) {
 			a.activateStandby(local, store.ClaimEvacuation)
 		}
 	}
@@ -88,7 +91,7 @@ func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportedAt time.Durat
 	}
 	owner := a.suspects[entry.Owner.Incarnation]
 	if owner.isSlow(a.uptime) {
-		return a.uptime-reportedAt >= silenceConfirmationDelay && a.mayRelieveOwner(entry) && a.tryOptionalClaim(entry.Room)
+		return a.uptime-reportedAt >= silenceConfirmationDelay && a.tryOptionalClaim(entry.Room)
 	}
 	if !owner.isAnswering || owner.silentSince > min(reportedAt, owner.aliveAt)-reachability.NodeSilenceTimeout {
 		return false
@@ -100,16 +103,6 @@ func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportedAt time.Durat
 		}
 	}
 	isConfirmed := silentRoomCount >= minIndependentRoomCount || owner.aliveAt-reportedAt >= silenceConfirmationDelay
-	return isConfirmed && a.tryOptionalClaim(entry.Room)
-}
-
-// mayRelieveOwner reports whether the room in entry would be better off here than on its owner, which runs but answers late
-// or not at all. A room that has overloaded its owner would do the same here, and so would a cause that many nodes share.
-func (a *Agent) mayRelieveOwner(entry ownerEntry) bool {
-	owner := a.directory.nodes[entry.Owner.Incarnation]
-	isSmallRoom := func() bool {
-		local := a.replicas[entry.Room]
-		return local != nil && local.fedLoad > 0 && float64(local.fedLoad) <= planner.MaxRoomShare*float64(a.meter.GetCapacity())
-	}
-	return (owner == nil || !owner.Overloaded || isSmallRoom()) && a.canTakeOptionalRoom(entry.Room) && !a.leases.isLatenessCommon
+	// Any node is better than one that no client reaches.
+	return isConfirmed && a.planner.TryMove(a.uptime, entry.Room, a.self.Incarnation)
 }

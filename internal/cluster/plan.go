@@ -83,5 +83,5 @@ func (a *Agent) acceptsMove(name string, reason store.ClaimReason) bool {
 	}
 	totalLoad, totalCapacity := sumLoadAndCapacity(a.listActiveNodes())
 	isNearMean := float64(a.load+a.pendingLoad)*float64(totalCapacity) <= maxAcceptedUtilizationRatio*float64(totalLoad)*float64(a.config.Capacity)
-	return a.canTakeOptionalRoom(name) && (isNearMean || reason == store.ClaimEvacuation)
+	return a.describeTakeover(name).Fits() && (isNearMean || reason == store.ClaimEvacuation)
 }

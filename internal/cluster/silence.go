@@ -30,7 +30,7 @@ func (a *Agent) getSilenceTimeout(entry ownerEntry) time.Duration {
 	// A full link loses or delays heartbeats too.
 	isOverloaded := d.nodes[entry.Owner.Incarnation] != nil && d.nodes[entry.Owner.Incarnation].Overloaded
 	switch {
-	case (isOverloaded || d.isStalling(entry.Owner.Incarnation)) && (hasMoved || !a.canTakeOptionalRoom(entry.Room)):
+	case (isOverloaded || d.isStalling(entry.Owner.Incarnation)) && (hasMoved || !a.describeTakeover(entry.Room).Fits()):
 		return stallingOwnerSilenceTimeout
 	case hasMoved, isOverloaded, d.isStallingCommon() && a.stalls.hasRecentStall(a.now):
 		return movedRoomSilenceTimeout

@@ -39,7 +39,7 @@ func (input ReplicaStuck) applyTo(a *Agent) {
 	case local == nil || local.isRetiring:
 	case running == nil:
 		// The owner's next feed starts another replica.
-		if local.claimReason == "" && a.tryOptionalClaim(local.id.Room) {
+		if local.claimReason == "" && a.planner.TryMove(a.uptime, local.id.Room, a.self.Incarnation) {
 			a.retireReplica(local, false)
 		}
 	case running.standby != nil && a.uptime >= running.claimDeadline:

@@ -114,3 +114,22 @@ func TestOverloadOfMostNodesMovesRoomsOnlyToNearlyEmptyOnes(t *testing.T) {
 	snapshot.Peers[0].Load = 1000
 	require.NotEmpty(t, planOnce(snapshot))
 }
+
+func TestTakeoverFromARunningOwnerNeedsABetterNode(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*planner.Takeover)
+		expected bool
+	}{
+		"healthy node":                       {func(*planner.Takeover) {}, true},
+		"unhealthy node":                     {func(t *planner.Takeover) { t.Self.IsHealthy = false }, false},
+		"full node":                          {func(t *planner.Takeover) { t.Self.Load = capacity - 99 }, false},
+		"common lateness":                    {func(t *planner.Takeover) { t.IsLatenessCommon = true }, false},
+		"small room of an overloaded node":   {func(t *planner.Takeover) { t.IsOwnerOverloaded = true }, true},
+		"large room of an overloaded node":   {func(t *planner.Takeover) { t.IsOwnerOverloaded, t.Load = true, capacity/2+1 }, false},
+		"unknown room of an overloaded node": {func(t *planner.Takeover) { t.IsOwnerOverloaded, t.IsMeasured = true, false }, false},
+	} {
+		takeover := planner.Takeover{Room: "algebra", Load: 100, IsMeasured: true, Self: buildNode("self", 0)}
+		test.change(&takeover)
+		require.Equal(t, test.expected, planner.New().TryTakeover(0, takeover), name)
+	}
+}

@@ -14,9 +14,9 @@ const (
 	reliefInterval = time.Second
 	// maxReliefMoves limits the keyframes and handshakes that an overloaded node causes at a time.
 	maxReliefMoves = 8
-	// MaxRoomShare of a node's capacity is the largest room that it takes from an overloaded one. A larger room may
+	// maxRoomShare of a node's capacity is the largest room that it takes from an overloaded one. A larger room may
 	// itself be the cause of an overload, and would take that along.
-	MaxRoomShare = 0.5
+	maxRoomShare = 0.5
 )
 
 // evacuateRooms hands all rooms to their standbys at once.
@@ -74,7 +74,7 @@ func (p *plan) findReliefTarget(room Room) *Node {
 		if 2*unhealthyCount >= len(p.Peers) && len(p.Peers) > 2 && node.getUtilization() >= lowUtilizationRatio*meanUtilization {
 			continue
 		}
-		if !node.canTake(room.Load) || float64(room.Load) > MaxRoomShare*float64(node.Capacity) {
+		if !node.canTake(room.Load) || float64(room.Load) > maxRoomShare*float64(node.Capacity) {
 			continue
 		}
 		isBalanced := float64(node.Load+room.Load) <= max(highUtilizationRatio*meanUtilization*float64(node.ConfiguredCapacity), SignificantLoad)
