@@ -14,7 +14,7 @@ At [the peak](peak-with-media.md), the links of 13 nodes filled at a third of th
 | **One load from a room's packets and bytes, and one measured capacity** | Chosen. The load is the same on every node, and the record has no new field |
 
 The costs come from the profiles of `comparison-steady`, `comparison-pairs` and the field load, which take 6.8, 19 and 12 µs per delivered packet. The cost per subscription was then fitted to `load-unit` itself, so that scenario is no independent test of it.
-With 20 µs per subscription and second, the pairs had a load of 4,690 at 0.61 cores and the classes 1,290 at 0.29, an error of 1.7 times. An idle node with standbys used 0.15. That run shared 4 cores with its generator.
+With 20 µs per subscription and second, the pairs had a load of 4,690 at 0.61 cores and the classes 1,290 at 0.29, an error of 1.7 times. With the 35 µs that we kept, the classes' load would have been 1,720, an error of 1.3 times. An idle node with standbys used 0.15. That run shared 4 cores with its generator.
 
 A node of 22e1635 still publishes its count of subscriptions. The two units agree at the field load, so a rolling upgrade places rooms no worse than before.
 
@@ -25,4 +25,4 @@ The machine's idle time would also show other processes. We left it out: on a sh
 
 ## Partners in a zone's loss
 On a ring of hashes, a node is the preferred partner of 3 nodes of another zone on average, but of more wherever several of those are neighbors. Each gives it a sixth of its rooms.
-The ring now spaces each zone's nodes evenly, so that with equal zones each node has exactly 3. In return, a node that comes or goes shifts the others of its zone by up to one position. That changes who exchanges heartbeats, but no standby.
+The ring now spaces each zone's nodes evenly, so that with equal zones each node has the same number. In return, a node that comes or goes shifts the others of its zone by up to one position. That changes who exchanges heartbeats, but no standby.

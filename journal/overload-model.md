@@ -98,6 +98,11 @@ At full size and 323f0e2, unless noted:
 | `-fault full-links`, seeds 1 to 4 | It passes, but 80 to 154 rooms move just after the store has returned. At 4538029, 199 did, which filled a link and failed the run | Probably lateness stops being common once most nodes have renewed |
 | `-fault starved-node` | It passes, but all 100 rooms leave, instead of a few at a time | Its clients get late answers, and report it as unreachable |
 
+Since then, [the planner](planner.md) has fixed `full-links -for 12s`, and [longer timeouts](noisy-hosts.md) `noisy-hosts`. At 6162ec4, `network-switch` moves no room at full size.
+
+For `store-loss -for 12s`, we let the new standby wait up to 1 s for its clients' links before it claims. That lowered the client-seconds without media only from 22 to 17, and was not kept.
+The trace shows rooms whose standby is replaced twice, 0.5 to 1.2 s apart, and clients that have no link to the claimer a second after it was named.
+
 Two costs still grow with the square of the cluster. Without the store, each node asks half of the nodes for votes: 3,000 calls a second at 60 nodes, and 37,000 at 200.
 After a sweep, every node rewrites its record, which every node watches. A crash therefore puts about 2.5 MB on the watches of 60 nodes, and 21 MB on those of 200.
 
