@@ -24,7 +24,6 @@ export function showLocalParticipant(session: Session, identity: string, tracks:
       note: "you",
       badge: isMuted ? "muted" : "",
       showsVideo: !isCameraOff,
-      isSpeaking: session.speakers.includes(identity),
     });
     renderToggle("microphone", isMuted, isMuted ? "Unmute" : "Mute");
     renderToggle("camera", isCameraOff, isCameraOff ? "Start camera" : "Stop camera");
@@ -58,7 +57,8 @@ export function showLocalParticipant(session: Session, identity: string, tracks:
   }
   session.on("localTrackUpdated", handleMuteChange);
   session.on("profileChanged", renderState);
-  session.on("speakersChanged", renderState);
+  for (const event of ["speakersChanged", "qualityChanged"] as const)
+    session.on(event, () => tile.renderActivity(session, identity));
   session.on("ended", () => tile.remove());
   handleMuteChange();
 }

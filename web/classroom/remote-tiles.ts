@@ -6,9 +6,12 @@ import { Tile } from "./tile.js";
 const tiles = new Map<RemoteParticipant | RemoteTrack, Tile>();
 
 export function showRemoteParticipants(session: Session): void {
-  const renderParticipant = (participant: RemoteParticipant): void =>
-    renderTiles(participant, session.speakers.includes(participant.identity));
-  session.on("speakersChanged", () => session.participants.forEach(renderParticipant));
+  const renderActivity = (): void => {
+    for (const participant of session.participants.values())
+      tiles.get(participant)?.renderActivity(session, participant.identity);
+  };
+  session.on("speakersChanged", renderActivity);
+  session.on("qualityChanged", renderActivity);
   session.on("participantJoined", (participant) => {
     tiles.set(participant, new Tile("camera"));
     renderParticipant(participant);
@@ -37,19 +40,17 @@ function attachTrack(track: RemoteTrack): void {
   if (!isAudio) track.priority = track.kind === "screen" ? 2 : Number(track.participant.attributes.role === "tutor");
 }
 
-function renderTiles(participant: RemoteParticipant, isSpeaking: boolean): void {
+function renderParticipant(participant: RemoteParticipant): void {
   const tracks = [...participant.tracks.values()];
   const showsVideo = tracks.some((track) => track.kind === "video" && isPlaying(track));
-  tiles.get(participant)?.renderState({ profile: participant, badge: chooseBadge(participant, tracks), showsVideo, isSpeaking });
+  tiles.get(participant)?.renderState({ profile: participant, badge: chooseBadge(participant, tracks), showsVideo });
   for (const track of tracks)
-    tiles
-      .get(track)
-      ?.renderState({ profile: participant, note: "screen", badge: "", showsVideo: isPlaying(track), isSpeaking: false });
+    tiles.get(track)?.renderState({ profile: participant, note: "screen", badge: "", showsVideo: isPlaying(track) });
 }
 
 function chooseBadge(participant: RemoteParticipant, tracks: RemoteTrack[]): string {
   if (participant.presence === "reconnecting") return "reconnecting";
-  if (tracks.some((track) => track.paused)) return "video paused: low bandwidth";
+  if (tracks.some((track) => track.kind === "video" && track.paused)) return "video paused: low bandwidth";
   return tracks.some((track) => track.kind === "audio" && !track.muted) ? "" : "muted";
 }
 

@@ -1,4 +1,4 @@
-import type { ParticipantProfile } from "../src/index.js";
+import type { ParticipantProfile, Session } from "../src/index.js";
 import { createElement, getElement, setBadge } from "./dom.js";
 import { hasRaisedHand } from "./hands.js";
 
@@ -8,7 +8,6 @@ export interface TileState {
   note?: string;
   badge: string;
   showsVideo: boolean;
-  isSpeaking: boolean;
 }
 
 /** A participant in the video grid, or a shared screen on the stage above it. */
@@ -18,12 +17,13 @@ export class Tile {
   readonly #name = createElement("bdi", "name");
   readonly #badge = createElement("span", "badge");
   readonly #hand = createElement("span", "hand", "hand raised");
+  readonly #quality = createElement("span", "quality");
   readonly element = createElement(
     "figure",
     "tile",
     this.#avatar,
     this.video,
-    createElement("div", "badges", this.#badge, this.#hand),
+    createElement("div", "badges", this.#badge, this.#hand, this.#quality),
     createElement("figcaption", "", this.#name),
   );
 
@@ -40,15 +40,21 @@ export class Tile {
     layOutGrid();
   }
 
-  renderState({ profile, note, badge, showsVideo, isSpeaking }: TileState): void {
+  renderState({ profile, note, badge, showsVideo }: TileState): void {
     const [initial = ""] = profile.name;
     this.#avatar.textContent = initial.toUpperCase();
     this.#name.textContent = note ? `${profile.name} (${note})` : profile.name;
     this.#hand.hidden = !hasRaisedHand(profile) || this.element.classList.contains("screen");
-    this.element.classList.toggle("speaking", isSpeaking);
     this.element.classList.toggle("tutor", profile.attributes.role === "tutor");
     this.video.style.visibility = showsVideo ? "" : "hidden";
     setBadge(this.#badge, badge);
+  }
+
+  /** Shows whether `identity` speaks, and how good its connection is. */
+  renderActivity(session: Session, identity: string): void {
+    const { level, cause } = session.getQuality(identity);
+    this.element.classList.toggle("speaking", session.speakers.includes(identity));
+    this.#quality.textContent = level === "good" ? "" : cause === "server_load" ? "busy server" : `${level} connection`;
   }
 
   remove(): void {

@@ -215,12 +215,13 @@ var Tile = class {
   #name = createElement("bdi", "name");
   #badge = createElement("span", "badge");
   #hand = createElement("span", "hand", "hand raised");
+  #quality = createElement("span", "quality");
   element = createElement(
     "figure",
     "tile",
     this.#avatar,
     this.video,
-    createElement("div", "badges", this.#badge, this.#hand),
+    createElement("div", "badges", this.#badge, this.#hand, this.#quality),
     createElement("figcaption", "", this.#name)
   );
   constructor(kind) {
@@ -234,15 +235,20 @@ var Tile = class {
     }
     layOutGrid();
   }
-  renderState({ profile, note, badge, showsVideo, isSpeaking }) {
+  renderState({ profile, note, badge, showsVideo }) {
     const [initial = ""] = profile.name;
     this.#avatar.textContent = initial.toUpperCase();
     this.#name.textContent = note ? `${profile.name} (${note})` : profile.name;
     this.#hand.hidden = !hasRaisedHand(profile) || this.element.classList.contains("screen");
-    this.element.classList.toggle("speaking", isSpeaking);
     this.element.classList.toggle("tutor", profile.attributes.role === "tutor");
     this.video.style.visibility = showsVideo ? "" : "hidden";
     setBadge(this.#badge, badge);
+  }
+  /** Shows whether `identity` speaks, and how good its connection is. */
+  renderActivity(session, identity) {
+    const { level, cause } = session.getQuality(identity);
+    this.element.classList.toggle("speaking", session.speakers.includes(identity));
+    this.#quality.textContent = level === "good" ? "" : cause === "server_load" ? "busy server" : `${level} connection`;
   }
   remove() {
     this.element.remove();
@@ -269,8 +275,7 @@ function showLocalParticipant(session, identity, tracks) {
       profile: session.profile,
       note: "you",
       badge: isMuted ? "muted" : "",
-      showsVideo: !isCameraOff,
-      isSpeaking: session.speakers.includes(identity)
+      showsVideo: !isCameraOff
     });
     renderToggle("microphone", isMuted, isMuted ? "Unmute" : "Mute");
     renderToggle("camera", isCameraOff, isCameraOff ? "Start camera" : "Stop camera");
@@ -303,7 +308,8 @@ function showLocalParticipant(session, identity, tracks) {
   }
   session.on("localTrackUpdated", handleMuteChange);
   session.on("profileChanged", renderState);
-  session.on("speakersChanged", renderState);
+  for (const event of ["speakersChanged", "qualityChanged"])
+    session.on(event, () => tile.renderActivity(session, identity));
   session.on("ended", () => tile.remove());
   handleMuteChange();
 }
@@ -353,8 +359,12 @@ function enableScreenSharing(session) {
 // classroom/remote-tiles.ts
 var tiles = /* @__PURE__ */ new Map();
 function showRemoteParticipants(session) {
-  const renderParticipant = (participant) => renderTiles(participant, session.speakers.includes(participant.identity));
-  session.on("speakersChanged", () => session.participants.forEach(renderParticipant));
+  const renderActivity = () => {
+    for (const participant of session.participants.values())
+      tiles.get(participant)?.renderActivity(session, participant.identity);
+  };
+  session.on("speakersChanged", renderActivity);
+  session.on("qualityChanged", renderActivity);
   session.on("participantJoined", (participant) => {
     tiles.set(participant, new Tile("camera"));
     renderParticipant(participant);
@@ -380,16 +390,16 @@ function attachTrack(track) {
   else track.attach(tile?.video);
   if (!isAudio) track.priority = track.kind === "screen" ? 2 : Number(track.participant.attributes.role === "tutor");
 }
-function renderTiles(participant, isSpeaking) {
+function renderParticipant(participant) {
   const tracks = [...participant.tracks.values()];
   const showsVideo = tracks.some((track) => track.kind === "video" && isPlaying(track));
-  tiles.get(participant)?.renderState({ profile: participant, badge: chooseBadge(participant, tracks), showsVideo, isSpeaking });
+  tiles.get(participant)?.renderState({ profile: participant, badge: chooseBadge(participant, tracks), showsVideo });
   for (const track of tracks)
-    tiles.get(track)?.renderState({ profile: participant, note: "screen", badge: "", showsVideo: isPlaying(track), isSpeaking: false });
+    tiles.get(track)?.renderState({ profile: participant, note: "screen", badge: "", showsVideo: isPlaying(track) });
 }
 function chooseBadge(participant, tracks) {
   if (participant.presence === "reconnecting") return "reconnecting";
-  if (tracks.some((track) => track.paused)) return "video paused: low bandwidth";
+  if (tracks.some((track) => track.kind === "video" && track.paused)) return "video paused: low bandwidth";
   return tracks.some((track) => track.kind === "audio" && !track.muted) ? "" : "muted";
 }
 function isPlaying(track) {
