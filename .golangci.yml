@@ -96,6 +96,7 @@ linters:
             - "**/internal/rtc/rtpstream/**"
             - "**/internal/rtc/congestion/**"
             - "**/internal/rtc/layers/**"
+            - "**/internal/rtc/quality/**"
             - "**/internal/rtc/indexgrant/**"
             - "**/internal/rtc/mirror/**"
             - "**/internal/rtc/overload/**"

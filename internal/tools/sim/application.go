@@ -45,11 +45,17 @@ func (c *client) abandonJoin() {
 	}
 }
 
+// hasH264 holds for two in three clients of the runs that finalize the upgrade.
+func (c *client) hasH264() bool { return c.world.messages != nil && c.index%3 != 0 }
+
 func (c *client) createTrack() protocol.Track {
 	track := protocol.Track{
 		ID:    fmt.Sprintf("track-%d-%d", c.index, len(c.trackKinds)+1),
 		Kind:  drawItem(c.world, c.claims.Grants.Publish),
 		Muted: c.world.random.IntN(4) == 0,
+	}
+	if track.Kind.IsVideo() && c.hasH264() {
+		track.Codec, track.CanFallBack = protocol.CodecH264, true
 	}
 	c.trackIDs, c.trackKinds[track.ID] = append(c.trackIDs, track.ID), track.Kind
 	return track

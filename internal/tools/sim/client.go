@@ -54,6 +54,9 @@ func (w *world) startClient(roomName, identity string) {
 		Secret: fmt.Sprint("secret-", c.index), Fingerprint: simenv.Fingerprint, Random: w.forkRandom(),
 		Join: protocol.Join{Token: simenv.BuildToken(roomName), AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
 	}
+	if c.hasH264() {
+		config.Codecs = []protocol.Codec{protocol.CodecH264}
+	}
 	for range w.random.IntN(3) {
 		config.Join.Tracks = append(config.Join.Tracks, c.createTrack())
 	}

@@ -101,6 +101,11 @@ func compareMedia(c *client, path *mediaPath, tracks, subscriptions []protocol.T
 func compareStreams(tracks []protocol.Track, atClient, atServer []table.Stream) error {
 	var negotiated []string
 	for _, stream := range atClient {
+		if slices.ContainsFunc(tracks, func(track protocol.Track) bool {
+			return track.ID == stream.TrackID && track.GetCodec() != stream.Codec.GetName()
+		}) {
+			return fmt.Errorf("stream %+v has another codec than its track in %+v", stream, tracks)
+		}
 		negotiated = append(negotiated, stream.TrackID)
 	}
 	slices.Sort(negotiated)
