@@ -79,8 +79,8 @@ func (e *Engine) updateOverload(now time.Time) {
 	m.controller.Update(now, sample)
 	status := m.controller.GetStatus()
 	m.mutex.Unlock()
-	if status.Cause != previous.Cause {
-		e.config.Logger.Info("media overload changed", "cause", status.Cause.String(),
+	if status.Cause != previous.Cause || status.IsLinkSuspected != previous.IsLinkSuspected {
+		e.config.Logger.Info("media overload changed", "cause", status.Cause.String(), "link_suspected", status.IsLinkSuspected,
 			"link_packets_per_second", int(status.LinkPacketRate), "link_kbps", int(status.LinkBitrate/1000))
 	}
 }

@@ -12,8 +12,8 @@ const (
 // Delivery sums up feedback.
 type Delivery struct {
 	ReceivedCount, LostCount int
-	// QueueDelaySum adds up the queueing delay of the received packets.
-	QueueDelaySum time.Duration
+	// MinQueueDelay is that of the fastest received packet.
+	MinQueueDelay time.Duration
 }
 
 // deliveryMeter counts a run of lost packets when it has ended.
@@ -34,7 +34,9 @@ func (m *deliveryMeter) addArrival(queueDelay time.Duration) {
 	if m.runEndsAt.subtract(m.runStartedAt) < minOutageDuration {
 		m.LostCount += m.runCount
 	}
-	m.runCount, m.ReceivedCount, m.QueueDelaySum = 0, m.ReceivedCount+1, m.QueueDelaySum+queueDelay
+	if m.runCount, m.ReceivedCount = 0, m.ReceivedCount+1; m.ReceivedCount == 1 || queueDelay < m.MinQueueDelay {
+		m.MinQueueDelay = queueDelay
+	}
 }
 
 // revocableLimit is the limit that preceded the reductions since loweredAt.

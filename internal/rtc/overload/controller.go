@@ -70,13 +70,17 @@ func (c *Controller) GetDirective() Directive { return c.directive }
 
 // GetStatus describes the result of the last Update.
 func (c *Controller) GetStatus() Status {
-	status := Status{LinkPacketRate: c.link.capacity.packets, LinkBitrate: c.link.capacity.bits}
-	switch {
-	case !c.directive.IsActive:
-	case c.directive.Limit == c.link.limit:
+	var status Status
+	if c.link.isConfirmed() {
+		status.LinkPacketRate, status.LinkBitrate = c.link.capacity.packets, c.link.capacity.bits
+	}
+	switch isLinkLimited := c.link.limit.IsActive; {
+	case isLinkLimited && c.link.isConfirmed() && c.directive.Limit == c.link.limit:
 		status.Cause = Link
-	default:
+	case c.cpu.limit.IsActive:
 		status.Cause = CPU
+	default:
+		status.IsLinkSuspected = isLinkLimited
 	}
 	return status
 }
@@ -98,7 +102,7 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 
 	limit, isLossShared := c.cpu.limit.intersect(c.link.limit), c.link.isLossShared(now)
 	c.directive = Directive{
-		Limit: limit, NeedsDemand: limit.IsActive || load.lateShare >= minLateShare || isLossShared || c.link.hasEvidence(),
+		Limit: limit, NeedsDemand: limit.IsActive || load.lateShare >= minLateShare || isLossShared || c.link.hasEvidence() || c.link.hasOutputRisen(),
 		ReducedAt: c.cpu.reducedAt, DropsExpiredPackets: c.cpu.isWithoutVideo(),
 		IsLossShared: isLossShared, RevokesLimitsSince: c.link.getRevocationStart(now),
 		SuspendsVideoRepairs: c.link.isOverflowing(now),

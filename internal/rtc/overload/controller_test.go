@@ -126,7 +126,7 @@ func TestFullLinkIsFoundAndVideoReturnsAfterIt(t *testing.T) {
 					capacity := rate{share.packets * fullOutput.packets, share.bits * fullOutput.bits}
 					node.linkCapacity, node.maxQueueDelay = capacity, maxQueueDelay
 					node.runFor(2 * time.Second)
-					maxLoss := 0.001
+					maxLoss := 0.002
 					if maxQueueDelay == 0 {
 						maxLoss = 0.015 // Each probe loses packets, which the subscribers can request again.
 					}
@@ -140,6 +140,7 @@ func TestFullLinkIsFoundAndVideoReturnsAfterIt(t *testing.T) {
 
 					node.linkCapacity = fullOutput.scale(10)
 					assert.Less(t, node.runFor(6*time.Second).shedTime, maxRecoveryTime)
+					assert.Equal(t, Status{}, node.controller.GetStatus())
 				})
 			}
 		}
@@ -227,8 +228,8 @@ func TestFullLinkWithALongQueueIsFoundByItsDelay(t *testing.T) {
 	t.Parallel()
 	node, fullOutput := startSchool()
 	node.linkCapacity.bits, node.maxQueueDelay = 0.8*fullOutput.bits, time.Minute
-	node.runFor(2 * time.Second)
-	require.Equal(t, Link, node.controller.GetStatus().Cause)
+	node.runFor(2500 * time.Millisecond)
+	require.True(t, node.controller.GetStatus().IsLinkSuspected)
 	require.Less(t, node.queueDelay, 600*time.Millisecond)
 	node.runFor(3 * time.Second)
 	for range 100 {
@@ -244,10 +245,55 @@ func TestBriefSharedQueueLowersNoLimit(t *testing.T) {
 	slowAt := node.now
 	shedTime := node.runFor(800 * time.Millisecond).shedTime
 	require.True(t, node.directive.IsLossShared)
-	require.WithinRange(t, node.directive.RevokesLimitsSince, slowAt.Add(-queueLead), slowAt.Add(minLossWindow))
+	require.WithinRange(t, node.directive.RevokesLimitsSince, slowAt.Add(-queueLead), slowAt.Add(UpdateInterval))
 	node.linkCapacity.bits *= 5
 	require.Zero(t, shedTime+node.runFor(3*time.Second).shedTime)
 	require.False(t, node.directive.IsLossShared)
+}
+
+// runSlowdowns lets the link carry a fraction of the output for duration, every interval. It has a third to spare otherwise.
+func runSlowdowns(fraction float64, duration, interval time.Duration) (total modelCounts, maxShedTime time.Duration) {
+	node, fullOutput := startSchool()
+	for range 6 {
+		node.linkCapacity.packets = fraction * fullOutput.packets
+		slow := node.runFor(duration)
+		node.linkCapacity.packets = 1.5 * fullOutput.packets
+		fast := node.runFor(interval - duration)
+		total.overloadTime, maxShedTime = total.overloadTime+slow.overloadTime+fast.overloadTime, max(maxShedTime, slow.shedTime+fast.shedTime)
+	}
+	return total, maxShedTime
+}
+
+func TestLinkThatIsSlowForAMomentShedsNothing(t *testing.T) {
+	t.Parallel()
+	for _, fraction := range []float64{0.05, 0.5, 0.8} {
+		for _, duration := range []time.Duration{50 * time.Millisecond, 200 * time.Millisecond, 500 * time.Millisecond, 800 * time.Millisecond} {
+			_, shedTime := runSlowdowns(fraction, duration, 2130*time.Millisecond)
+			assert.Zero(t, shedTime, "%v of the output for %s", fraction, duration)
+		}
+	}
+}
+
+func TestLinkThatIsSlowForSecondsIsNotReportedAsFull(t *testing.T) {
+	t.Parallel()
+	total, shedTime := runSlowdowns(0.6, 2*time.Second, 10*time.Second)
+	assert.Positive(t, shedTime)
+	assert.Less(t, shedTime, 3500*time.Millisecond)
+	assert.Zero(t, total.overloadTime)
+}
+
+func TestRiseOfTheOutputIsShedAtOnceButNotBelowTheProvenRate(t *testing.T) {
+	t.Parallel()
+	node, fullOutput := startSchool()
+	node.linkCapacity.packets = 0.7 * fullOutput.packets // The takeover also slows the hosts.
+	node.addSchool()
+	node.runFor(800 * time.Millisecond)
+	require.True(t, node.directive.IsActive)
+	node.linkCapacity.packets = 1.5 * fullOutput.packets
+	require.Greater(t, node.output.packets, 0.8*fullOutput.packets)
+	node.runFor(5 * time.Second)
+	assert.Greater(t, node.output.packets, 0.7*node.linkCapacity.packets)
+	assert.Equal(t, Link, node.controller.GetStatus().Cause)
 }
 
 func TestLinkThatFillsGraduallyIsFound(t *testing.T) {

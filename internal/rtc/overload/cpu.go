@@ -13,7 +13,9 @@ const (
 	// A reduction leaves cpuReductionFactor of the work that the node completed, so that it catches up. It assumes a service
 	// ratio of at least minServiceRatio, because a stall within a backlog lowers that.
 	cpuReductionFactor = 0.75
-	minServiceRatio    = 0.6
+	// mildReductionFactor applies below urgentDelay.
+	mildReductionFactor = 0.9
+	minServiceRatio     = 0.6
 	// minAudioSheddingDelay is the delay that harms a conversation more than the loss of its quietest microphones.
 	minAudioSheddingDelay = 200 * time.Millisecond
 	// The budget starts to grow firstHoldTime after a reduction, or repeatedHoldTime if another overload has ended within
@@ -21,10 +23,11 @@ const (
 	firstHoldTime    = 500 * time.Millisecond
 	repeatedHoldTime = 2500 * time.Millisecond
 	recurrenceWindow = 20 * time.Second
-	// The budget grows by up to maxGrowthRate per second. That rate falls quadratically with the spare share, and is 0 at
+	// The budget grows by up to maxGrowthRate per second. That rate falls almost quadratically with the spare share, and is 0 at
 	// minSpareShare. The growth therefore ends before the node falls behind.
-	maxGrowthRate = 2
-	minSpareShare = 0.2
+	maxGrowthRate     = 2
+	linearGrowthShare = 0.2
+	minSpareShare     = 0.2
 	// spareShareWeight smooths the spare share, whose noise would otherwise add up to growth.
 	spareShareWeight = 0.3
 	// minDemandShare bounds the time in which the budget grows back.
@@ -59,7 +62,11 @@ func (g *cpuGovernor) update(now time.Time, sample cpuSample, rooms demands, all
 		if g.reducedAt, g.growsAt = now, now.Add(firstHoldTime); now.Sub(g.grownAt) < recurrenceWindow {
 			g.growsAt = now.Add(repeatedHoldTime)
 		}
-		g.reduceCost(cpuReductionFactor*max(sample.serviceRatio, minServiceRatio)*cost, g.isWithoutVideo())
+		factor := cpuReductionFactor
+		if sample.backlogDelay < urgentDelay {
+			factor = mildReductionFactor
+		}
+		g.reduceCost(factor*max(sample.serviceRatio, minServiceRatio)*cost, g.isWithoutVideo())
 	case sample.lateShare >= minLateShare:
 		return // Late rooms measure their streams' bitrates too low.
 	case g.limit.IsActive && !now.Before(g.growsAt):
@@ -80,5 +87,5 @@ func (g *cpuGovernor) growCost(sample cpuSample, rooms demands) {
 		minLimit.AudioCount = layers.MinAudioCount
 	}
 	g.cost = max(g.cost, rooms.predictCost(minLimit, packetAudioWeight), minDemandShare*rooms.predictCost(Limit{}, 0))
-	g.cost *= math.Exp(maxGrowthRate * headroom * headroom * min(sample.elapsed, 2*UpdateInterval).Seconds())
+	g.cost *= math.Exp(maxGrowthRate * headroom * (headroom + linearGrowthShare) / (1 + linearGrowthShare) * min(sample.elapsed, 2*UpdateInterval).Seconds())
 }

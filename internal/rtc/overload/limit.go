@@ -9,7 +9,7 @@ import (
 
 const (
 	// packetAudioWeight makes a cost follow the packet rate, because a packet of video is that much larger than one of audio.
-	packetAudioWeight = 6
+	packetAudioWeight = 7
 	// protectedAudioCount audio streams of each subscriber play until the node has shed all video. A class with that many
 	// open microphones is not the cause of an overload.
 	protectedAudioCount = 12

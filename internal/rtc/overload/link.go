@@ -3,25 +3,28 @@ package overload
 import "time"
 
 const (
-	// One window with excessive loss may be a burst.
-	minCongestedWindowCount = 2
+	// A link that has just carried the same output may only be slow for a moment, so it must lose packets in trialWindowCount
+	// consecutive windows. If the output has risen, or a reduction has not ended the loss, quickWindowCount suffice. A rise with
+	// minOverflowLoss needs only one.
+	trialWindowCount = 6
+	quickWindowCount = 2
 	// settleTime is the time from a reduction until the feedback describes its effect.
 	settleTime = 500 * time.Millisecond
 	// drainTime is the part of it in which the link is still full. Repairs are suspended then, and from minOverflowLoss on.
 	drainTime       = 2 * UpdateInterval
 	minOverflowLoss = 0.1
-	// A subscriber's feedback can show the node's link this much earlier than the node reduces its output, or sees a queue.
-	reductionLead = 1500 * time.Millisecond
-	queueLead     = 500 * time.Millisecond
+	// A subscriber's feedback can show the node's link this much earlier than the node reduces its output, or sees loss or a queue.
+	reductionLead = 2000 * time.Millisecond
+	queueLead     = 700 * time.Millisecond
 	// suspicionTime outlasts the window that follows one with excessive loss.
 	suspicionTime = minLossWindow + UpdateInterval
 	// A bottleneck delivers as much as before if it is offered less. Loss is therefore the subscribers' own if it stays above
 	// persistentLossRatio of its value through maxFutileCount reductions, while the delivery falls below reducedDeliveryRatio.
-	// It is then tolerated for toleranceTime.
+	// It is then tolerated for toleranceTime. That does not apply to loss that began with a rise of the output.
 	persistentLossRatio  = 0.7
 	maxFutileCount       = 2
 	reducedDeliveryRatio = 0.85
-	toleranceTime        = 30 * time.Second
+	toleranceTime        = 20 * time.Second
 	// From minPacketLimitedRate on, or if a reduction of the bitrate was not enough, the packet rate is reduced too. No smaller
 	// link is likely to end at one.
 	minPacketLimitedRate = 30_000
@@ -30,33 +33,12 @@ const (
 	// Otherwise it follows once the video has at most negligibleVideoRatio of the audio's bitrate.
 	negligibleVideoRatio = 0.1
 	// One reduction keeps at least minReductionFactor.
-	minReductionFactor = 0.3
-	// capacityLifetime is how long Status has a capacity after the last shedding for it.
-	capacityLifetime = 5 * time.Minute
+	minReductionFactor = 0.4
+	// Status has a limit once it has lasted confirmationTime, which exceeds the time in which probes end a needless one.
+	// It keeps the capacity for capacityLifetime after the streams have come to fit.
+	confirmationTime = 5 * time.Second
+	capacityLifetime = 30 * time.Second
 )
-
-// rate is what crosses the node's link per second.
-type rate struct{ packets, bits float64 }
-
-func (r rate) scale(factor float64) rate { return rate{factor * r.packets, factor * r.bits} }
-
-// sendHistory has the rates of the last updates, the newest first.
-type sendHistory [5]rate
-
-func (h *sendHistory) addRate(sent rate) {
-	copy(h[1:], h[:])
-	h[0] = sent
-}
-
-// getReportedRate returns the mean of the updates that the current feedback describes.
-func (h *sendHistory) getReportedRate() rate { return computeMean(h[1:]) }
-
-func computeMean(rates []rate) (sum rate) {
-	for _, r := range rates {
-		sum = rate{sum.packets + r.packets, sum.bits + r.bits}
-	}
-	return sum.scale(1 / float64(len(rates)))
-}
 
 // linkSample describes the time since the previous sample.
 type linkSample struct {
@@ -77,15 +59,20 @@ type linkGovernor struct {
 	queue      sharedQueue
 	usualLoss  usualLoss
 	// originals is sent without the retransmissions, and has no bitrate.
-	sent, originals      sendHistory
+	sent, originals sendHistory
+	proven          provenRate
+	// The first of congestedWindowCount windows ended at congestedAt.
 	congestedWindowCount int
+	congestedAt          time.Time
 	// The last window with excessive loss ended at suspectedAt, and had suspectedLoss.
 	suspectedAt   time.Time
 	suspectedLoss float64
 
 	// capacity is what the link delivered when it was last full.
-	capacity             rate
-	reducedAt, limitedAt time.Time
+	capacity rate
+	// The limit has lasted from startedAt until limitedAt. followsRise tells that a rise of the output has caused it.
+	startedAt, reducedAt, limitedAt time.Time
+	followsRise                     bool
 	// futileCount reductions have not lowered the loss from reducedLoss.
 	reducedLoss    float64
 	futileCount    int
@@ -121,11 +108,17 @@ func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, a
 		g.limitedAt = now
 		return
 	}
-	g.probe, g.futileCount = linkProbe{}, 0
-	if reported := g.sent.getReportedRate(); now.Sub(g.limitedAt) >= capacityLifetime ||
-		!g.isLossShared(now) && min(reported.packets-g.capacity.packets/linkUsage, reported.bits-g.capacity.bits/linkUsage) > 0 {
+	if isDisproved := g.probe.successCount > 0; isDisproved || !g.isConfirmed() || now.Sub(g.limitedAt) >= capacityLifetime {
 		g.capacity = rate{}
 	}
+	g.probe, g.futileCount, g.followsRise = linkProbe{}, 0, false
+}
+
+// isConfirmed describes the current limit, or else the last one.
+func (g *linkGovernor) isConfirmed() bool { return g.limitedAt.Sub(g.startedAt) >= confirmationTime }
+
+func (g *linkGovernor) hasOutputRisen() bool {
+	return g.proven.isExceededBy(g.originals.computeMedian().packets)
 }
 
 // hasEvidence reports whether the next window may cause a reduction.
@@ -150,6 +143,8 @@ func (g *linkGovernor) getRevocationStart(now time.Time) time.Time {
 		return g.reducedAt.Add(-reductionLead)
 	case g.queue.isOnTrial(now):
 		return g.queue.startedAt.Add(-queueLead)
+	case g.congestedWindowCount > 0:
+		return g.congestedAt.Add(-queueLead)
 	}
 	return time.Time{}
 }
@@ -157,7 +152,8 @@ func (g *linkGovernor) getRevocationStart(now time.Time) time.Time {
 // addWindow returns the fraction of the output that has not arrived if shared completes the evidence of a full link, or else 0.
 func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback) (excess float64) {
 	usual := g.usualLoss
-	if now.Before(g.toleratedUntil) {
+	hasRisen := g.hasOutputRisen()
+	if now.Before(g.toleratedUntil) && !hasRisen {
 		usual.fraction = max(usual.fraction, g.reducedLoss)
 	}
 	isExcessive := usual.isExcessive(shared, g.limit.IsActive)
@@ -170,11 +166,23 @@ func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback) (excess f
 	}
 	if !isExcessive {
 		g.congestedWindowCount, g.futileCount = 0, 0
-		g.usualLoss.addWindow(shared.loss)
+		if g.usualLoss.addWindow(shared.loss); shared.queueDelay < maxProbeQueueDelay {
+			// The older part of the history is the one that this feedback describes.
+			g.proven.addRate(now, g.sent.computeMedian().lowerTo(computeMean(g.sent[4:])))
+		}
 		return 0
 	}
 	g.suspectedAt, g.suspectedLoss = now, shared.loss
-	if g.congestedWindowCount++; g.congestedWindowCount < minCongestedWindowCount {
+	if g.congestedWindowCount++; g.congestedWindowCount == 1 {
+		g.congestedAt = now
+	}
+	requiredCount := trialWindowCount
+	if hasRisen && shared.loss >= minOverflowLoss && !g.limit.IsActive {
+		requiredCount = 1
+	} else if hasRisen || g.futileCount > 0 {
+		requiredCount = quickWindowCount
+	}
+	if g.congestedWindowCount < requiredCount {
 		return 0
 	}
 	g.congestedWindowCount = 0
@@ -184,10 +192,18 @@ func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback) (excess f
 func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms demands, allocation Traffic) {
 	g.queue = sharedQueue{}
 	delivered := g.sent.getReportedRate().scale((1 - loss) / (1 - g.usualLoss.fraction))
+	if !g.limit.IsActive {
+		g.startedAt, g.limitedAt = now, now
+	}
+	if g.futileCount == 0 && g.hasOutputRisen() {
+		// The burst of a takeover also delays and overflows the subscribers' hosts, so less arrives than the link can carry.
+		delivered, g.followsRise = delivered.raiseTo(g.proven.getRate().scale(1/linkUsage)), true
+	}
 	switch {
 	case g.futileCount == 0 || loss < persistentLossRatio*g.reducedLoss:
 		g.capacity, g.reducedLoss, g.futileCount = delivered, loss, 0
-	case g.futileCount >= maxFutileCount && delivered.packets < reducedDeliveryRatio*g.capacity.packets && delivered.bits < reducedDeliveryRatio*g.capacity.bits:
+	case g.futileCount >= maxFutileCount && !g.followsRise &&
+		delivered.packets < reducedDeliveryRatio*g.capacity.packets && delivered.bits < reducedDeliveryRatio*g.capacity.bits:
 		g.bits.budget, g.packets.budget, g.capacity, g.toleratedUntil = budget{}, budget{}, rate{}, now.Add(toleranceTime)
 		return
 	}
@@ -201,7 +217,10 @@ func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms deman
 		g.packets.reduceAllowedCost(cost, allocation, isWithoutVideo || cost < minProtectedRatio*rooms.predictProtectedCost(packetAudioWeight))
 	}
 	g.bits.reduceAllowedCost(linkUsage*delivered.bits, allocation, isWithoutVideo)
-	g.reducedAt, g.probe = now, linkProbe{dueAt: now.Add(probeInterval)}
+	if g.followsRise && g.packets.limit.IsActive {
+		g.bits.raiseAllowedCost(g.proven.getRate().bits) // Fewer packets are fewer bits, which tells nothing about the bitrate.
+	}
+	g.reducedAt, g.probe = now, linkProbe{dueAt: now.Add(firstProbeDelay)}
 }
 
 func (g *linkGovernor) getLimitingBudget() *linkBudget {
@@ -217,11 +236,20 @@ func (g *linkGovernor) advanceProbe(now time.Time, demand, allocation Traffic) {
 		g.capacity = rate{g.capacity.packets * g.packets.acceptProbe(), g.capacity.bits * g.bits.acceptProbe()}
 		return // The next update shows which budget limits the streams now.
 	}
+	if g.probe.takeOverflow() {
+		g.bits.discountAllowedCost(allocation)
+		g.packets.discountAllowedCost(allocation)
+	}
 	withheldBitrate := demand.computeCost(1) - allocation.computeCost(1)
 	if !g.probe.isDue(now) || withheldBitrate <= 0 {
 		return
 	}
+	g.window.restart(now)
 	gain, limiting := g.probe.start(now), g.getLimitingBudget()
+	if proven := g.proven.getRate(); g.probe.successCount > 0 && !g.followsRise {
+		// The link has probably been slow only for a moment, so the second probe tests the earlier output.
+		gain = max(gain, maxFillRatio/linkUsage*max(proven.packets/max(g.capacity.packets, 1), proven.bits/max(g.capacity.bits, 1)))
+	}
 	largeBitrate := g.bits.planProbe(gain, limiting == &g.bits, allocation, demand)
 	smallBitrate := max(g.packets.planProbe(gain, limiting == &g.packets, allocation, demand)-largeBitrate, 0) / packetAudioWeight
 	g.probe.paddingShares = Traffic{min(smallBitrate/withheldBitrate, maxPaddingShare), min(largeBitrate/withheldBitrate, maxPaddingShare)}

@@ -60,10 +60,21 @@ func (b *linkBudget) planProbe(gain float64, isLimiting bool, allocation, demand
 // acceptProbe follows a successful probe, and returns the factor by which that has raised the known capacity.
 func (b *linkBudget) acceptProbe() (factor float64) {
 	previous := b.allowedCost
-	if !b.limit.IsActive || linkUsage*b.probedCost <= previous {
-		return 1
+	if b.limit.IsActive {
+		b.raiseAllowedCost(linkUsage * b.probedCost)
 	}
-	b.allowedCost = linkUsage * b.probedCost
-	b.cost += b.allowedCost - previous
-	return b.allowedCost / max(previous, 1)
+	return max(b.allowedCost, 1) / max(previous, 1)
+}
+
+func (b *linkBudget) raiseAllowedCost(cost float64) {
+	increase := max(cost-b.allowedCost, 0)
+	b.allowedCost, b.cost = b.allowedCost+increase, b.cost+increase
+}
+
+// discountAllowedCost follows a first probe that has overflowed the link's queue, which shows that the capacity is lower than
+// was measured. It gives up only what the streams do not use.
+func (b *linkBudget) discountAllowedCost(allocation Traffic) {
+	if b.probedCost > 0 {
+		b.allowedCost = min(b.allowedCost, allocation.computeCost(b.audioWeight))
+	}
 }

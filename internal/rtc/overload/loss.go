@@ -32,13 +32,16 @@ const (
 // Feedback is what the subscribers of a room have reported.
 type Feedback struct {
 	ReceivedCount, LostCount int
-	// QueueDelaySum adds up the queueing delay of the received packets.
-	QueueDelaySum time.Duration
+	// MinQueueDelay is that of the fastest received packet. A stall does not raise it, and a standing queue does.
+	MinQueueDelay time.Duration
 }
 
-// Add returns the sum of f and other.
+// Add returns the feedback of f and other together.
 func (f Feedback) Add(other Feedback) Feedback {
-	return Feedback{f.ReceivedCount + other.ReceivedCount, f.LostCount + other.LostCount, f.QueueDelaySum + other.QueueDelaySum}
+	if f.ReceivedCount == 0 || other.ReceivedCount > 0 && other.MinQueueDelay < f.MinQueueDelay {
+		f.MinQueueDelay = other.MinQueueDelay
+	}
+	return Feedback{f.ReceivedCount + other.ReceivedCount, f.LostCount + other.LostCount, f.MinQueueDelay}
 }
 
 // sharedFeedback has the medians of one window over the rooms.
@@ -81,7 +84,7 @@ func (w *feedbackWindow) takeMedians(now time.Time) (shared sharedFeedback, isCo
 		if packetCount := f.ReceivedCount + f.LostCount; packetCount >= minRoomPacketCount {
 			shared.packetCount += min(packetCount, maxRoomPacketCount)
 			w.losses = append(w.losses, float64(f.LostCount)/float64(packetCount))
-			w.queueDelays = append(w.queueDelays, f.QueueDelaySum/time.Duration(max(f.ReceivedCount, 1)))
+			w.queueDelays = append(w.queueDelays, f.MinQueueDelay)
 		}
 	}
 	if isComplete = len(w.losses) >= minRoomCount; isComplete {

@@ -59,7 +59,9 @@ type modelCounts struct {
 	lossSum, stepCount float64
 	maxPacketRate      float64
 	maxDelay           time.Duration
-	shedTime           time.Duration
+	// overloadTime is the time for which the Status had a Cause or a capacity.
+	overloadTime time.Duration
+	shedTime     time.Duration
 }
 
 func (c modelCounts) getLoss() float64 { return c.lossSum / c.stepCount }
@@ -177,11 +179,11 @@ func (n *modelNode) reportRooms() {
 	n.directive, n.output, n.reportedAt = n.controller.GetDirective(), rate{}, n.now
 	n.backlog.DiscardBefore(n.directive.ReducedAt)
 	reportedCount := max(len(n.transits)-int(modelFeedbackDelay/modelStep), 0)
-	var mean modelTransit
+	reported := modelTransit{queueDelay: time.Hour}
 	for _, transit := range n.transits[:reportedCount] {
-		mean = modelTransit{mean.loss + transit.loss/float64(reportedCount), mean.queueDelay + transit.queueDelay/time.Duration(reportedCount)}
+		reported = modelTransit{reported.loss + transit.loss/float64(reportedCount), min(reported.queueDelay, transit.queueDelay)}
 	}
-	n.transits, n.reportedLoss = n.transits[reportedCount:], min(mean.loss+n.randomLoss, 0.99)
+	n.transits, n.reportedLoss = n.transits[reportedCount:], min(reported.loss+n.randomLoss, 0.99)
 	for id, room := range n.rooms {
 		report := RoomReport{IsLate: n.backlog.IsLate(), Backlog: n.backlog.GetBacklog()}
 		for _, s := range room.subscribers {
@@ -192,10 +194,10 @@ func (n *modelNode) reportRooms() {
 		output := computeRate(report.Allocation.Add(Traffic{shares.Audio * withheld, shares.Video * withheld}))
 		n.output, report.PacketRate = rate{n.output.packets + output.packets, n.output.bits + output.bits}, output.packets
 		for range int(computeRate(report.Allocation).packets * (time.Duration(reportedCount) * modelStep).Seconds()) {
-			if n.random.Float64() < mean.loss+n.randomLoss+room.ownLoss {
+			if n.random.Float64() < reported.loss+n.randomLoss+room.ownLoss {
 				report.Feedback.LostCount++
 			} else {
-				report.Feedback = report.Feedback.Add(Feedback{ReceivedCount: 1, QueueDelaySum: mean.queueDelay})
+				report.Feedback = report.Feedback.Add(Feedback{ReceivedCount: 1, MinQueueDelay: reported.queueDelay})
 			}
 		}
 		if !n.directive.NeedsDemand && !report.IsLate {
@@ -268,6 +270,9 @@ func (n *modelNode) runFor(duration time.Duration) modelCounts {
 		}
 		if n.runLink(); n.directive.IsActive {
 			n.shedTime += modelStep
+		}
+		if status := n.controller.GetStatus(); status.Cause != None || status.LinkPacketRate > 0 {
+			n.overloadTime += modelStep
 		}
 	}
 	return n.modelCounts

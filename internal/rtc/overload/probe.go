@@ -3,15 +3,17 @@ package overload
 import "time"
 
 const (
-	// A probe starts probeInterval after a reduction or the start of a failed probe, or lossyProbeInterval if that lost packets.
-	probeInterval      = 2500 * time.Millisecond
+	// A probe starts firstProbeDelay after a reduction. The next one starts probeInterval after the start of a failed one, or
+	// lossyProbeInterval if that lost packets.
+	firstProbeDelay    = time.Second
+	probeInterval      = 2000 * time.Millisecond
 	lossyProbeInterval = 3 * time.Second
 	// A probe succeeds if the feedback shows no harm until feedbackTime after its padding.
-	feedbackTime = 300 * time.Millisecond
+	feedbackTime = 400 * time.Millisecond
 	// maxPaddingShare keeps a few subscribers from getting the padding of the whole node.
 	maxPaddingShare = 2
 	// probeEffectDuration covers the feedback on the queue that a failed probe has built.
-	probeEffectDuration = time.Second
+	probeEffectDuration = 1200 * time.Millisecond
 	// maxProbeQueueDelay is the rise of the shared queueing delay at which a probe fails.
 	maxProbeQueueDelay = 15 * time.Millisecond
 	// maxBaseDelayRise per window keeps the queue of a burst from hiding that of the next probe.
@@ -25,9 +27,9 @@ type probeStep struct {
 }
 
 // probeSteps follow each other while they succeed, and the last repeats. On a link that has not changed, the first builds a
-// queue of 45 ms. A link without a queue loses the excess instead, so it starts with policerStep.
+// queue of 60 ms. A link without a queue loses the excess instead, so it starts with policerStep.
 var (
-	probeSteps  = [...]probeStep{{1.15, 300 * time.Millisecond}, {1.4, 200 * time.Millisecond}, {2, 200 * time.Millisecond}}
+	probeSteps  = [...]probeStep{{1.15, 400 * time.Millisecond}, {1.4, 200 * time.Millisecond}, {2, 200 * time.Millisecond}}
 	policerStep = probeStep{1.1, 200 * time.Millisecond}
 )
 
@@ -41,6 +43,7 @@ type linkProbe struct {
 	startedAt     time.Time
 	successCount  int
 	step          probeStep
+	hasOverflowed bool
 	isPoliced     bool
 	// baseQueueDelay follows the windows without a probe.
 	baseQueueDelay time.Duration
@@ -67,6 +70,7 @@ func (p *linkProbe) addWindow(now time.Time, queueDelay time.Duration, hasExcess
 	p.hasFeedback = now.Sub(p.startedAt) >= p.step.duration+feedbackTime-UpdateInterval/2
 	switch hasQueue := queueDelay >= p.baseQueueDelay+maxProbeQueueDelay; {
 	case hasExcessiveLoss:
+		p.hasOverflowed = p.hasOverflowed || hasQueue && p.step == probeSteps[0]
 		p.isRunning, p.successCount, p.dueAt, p.isPoliced = false, 0, p.startedAt.Add(lossyProbeInterval), !hasQueue
 	case hasQueue && p.isRunning:
 		p.isRunning, p.successCount, p.dueAt, p.isPoliced = false, 0, p.startedAt.Add(probeInterval), false
@@ -81,6 +85,12 @@ func (p *linkProbe) takeSuccess(now time.Time) (hasSucceeded bool) {
 		p.isRunning, p.successCount = false, p.successCount+1
 	}
 	return hasSucceeded
+}
+
+// takeOverflow reports once that a first probe has filled a queue until it lost packets.
+func (p *linkProbe) takeOverflow() (hasOverflowed bool) {
+	hasOverflowed, p.hasOverflowed = p.hasOverflowed, false
+	return hasOverflowed
 }
 
 func (p *linkProbe) isDue(now time.Time) bool { return !p.isRunning && !now.Before(p.dueAt) }

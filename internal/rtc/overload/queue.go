@@ -7,7 +7,7 @@ const (
 	minSharedQueueDelay = 40 * time.Millisecond
 	// It is a full link if it has grown by minQueueGrowth after queueTrialTime, and still grows. A shorter one may be a slow
 	// moment of a host.
-	queueTrialTime = time.Second
+	queueTrialTime = trialWindowCount * minLossWindow
 	minQueueGrowth = 50 * time.Millisecond
 )
 

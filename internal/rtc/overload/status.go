@@ -16,9 +16,11 @@ func (c Cause) String() string { return [...]string{"none", "cpu", "link"}[c] }
 
 // Status describes a node's overload.
 type Status struct {
-	// Cause is None unless the node withholds media.
-	Cause Cause
+	// Cause is None unless the node withholds media. IsLinkSuspected replaces Link for the first seconds, in which probes
+	// may disprove it.
+	Cause           Cause
+	IsLinkSuspected bool
 	// LinkPacketRate and LinkBitrate are the packets and bits per second that reached the subscribers when the node's link
-	// was last full. Both are 0 if it has never been full, or has carried more since.
+	// was last full. Both are 0 unless that is confirmed and recent.
 	LinkPacketRate, LinkBitrate float64
 }
