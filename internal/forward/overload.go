@@ -91,6 +91,12 @@ func (m *overloadMonitor) getDirective() overload.Directive {
 	return m.controller.GetDirective()
 }
 
+func (m *overloadMonitor) recordFirstLimit(now time.Time) (pausesAt time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.controller.RecordFirstLimit(now)
+}
+
 func (m *overloadMonitor) reportRoom(now time.Time, roomID uint64, report overload.RoomReport) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

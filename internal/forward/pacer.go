@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,9 @@ const keyframeDecodeTime = 200 * time.Millisecond
 func (p *peer) applyLimit(previousLimit float64) {
 	if p.session.Estimator.Limit() >= previousLimit {
 		return
+	}
+	if math.IsInf(previousLimit, 1) {
+		p.shedding.pausesAt = p.engine.overload.recordFirstLimit(p.router.now)
 	}
 	p.startPacer()
 	p.allocateBandwidth()

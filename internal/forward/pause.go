@@ -35,7 +35,7 @@ func (p *peer) allocateBandwidth() (demand overload.Demand, allocation overload.
 	}
 	streams := &r.worker.streams
 	p.measureDownlinks(streams)
-	linkLimit := estimator.Limit()
+	linkLimit := p.getLinkLimit()
 	if p.pacer != nil {
 		linkLimit *= p.pacer.GetUsableShare()
 	}
@@ -65,13 +65,20 @@ func (p *peer) allocateBandwidth() (demand overload.Demand, allocation overload.
 	return demand, allocation
 }
 
+func (p *peer) getLinkLimit() float64 {
+	if p.router.now.Before(p.shedding.pausesAt) {
+		return math.Inf(1)
+	}
+	return p.session.Estimator.Limit()
+}
+
 // allocateAudio returns the bitrate of the audio that plays.
 func (p *peer) allocateAudio(streams *subscriberStreams, nodeLimit float64) (bitrate float64) {
 	limit, minCount := nodeLimit, p.router.shedding.directive.AudioCount
 	protectedBitrate := streams.audioBitrate * float64(minCount) / float64(max(len(streams.audio), 1))
 	// A limit that random loss has caused must not silence anyone, so the link must also show a queue.
-	if estimator := &p.session.Estimator; estimator.Limit() < max(limit, protectedBitrate) && (streams.hasPausedAudio() || estimator.IsExceededBy(streams.audioBitrate)) {
-		limit, minCount = estimator.Limit(), layers.MinAudioCount
+	if linkLimit := p.getLinkLimit(); linkLimit < max(limit, protectedBitrate) && (streams.hasPausedAudio() || p.session.Estimator.IsExceededBy(streams.audioBitrate)) {
+		limit, minCount = linkLimit, layers.MinAudioCount
 	}
 	if limit >= streams.audioBitrate && !streams.hasPausedAudio() {
 		return streams.audioBitrate

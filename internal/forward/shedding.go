@@ -33,6 +33,8 @@ type peerShedding struct {
 	// withheldBitrate is what the subscriber lacks because of the node's limit. duePadding is in bits.
 	withheldBitrate float64
 	duePadding      overload.Traffic
+	// Until pausesAt, the limit of its own link pauses nothing.
+	pausesAt time.Time
 	// sentCount is the number of RTP packets since the last maintenance.
 	sentCount int
 	repairs   overload.RepairRation

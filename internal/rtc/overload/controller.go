@@ -11,6 +11,8 @@ const (
 	UpdateInterval = 100 * time.Millisecond
 	// reportLifetime exceeds the duration of a late batch.
 	reportLifetime = 10 * time.Second
+	// coincidenceTime covers a window of feedback, an update and a room's next report.
+	coincidenceTime = minLossWindow + 2*UpdateInterval
 	// packetOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
 	packetOverheadBytes = 28
 	minAudioCount       = layers.MinAudioCount
@@ -46,14 +48,14 @@ type timedReport struct {
 
 // Controller finds the one Limit at which all subscribers of a node fit its CPU time and its link. The zero value is ready to use.
 type Controller struct {
-	reports   map[uint64]timedReport
-	rooms     demands
-	cpu       cpuGovernor
-	link      linkGovernor
-	repairs   repairGovernor
-	sample    NodeSample
-	updatedAt time.Time
-	directive Directive
+	reports                 map[uint64]timedReport
+	rooms                   demands
+	cpu                     cpuGovernor
+	link                    linkGovernor
+	repairs                 repairGovernor
+	sample                  NodeSample
+	updatedAt, firstLimitAt time.Time
+	directive               Directive
 }
 
 // ReportRoom replaces the report of the room with roomID.
@@ -63,6 +65,17 @@ func (c *Controller) ReportRoom(now time.Time, roomID uint64, report RoomReport)
 	}
 	c.reports[roomID] = timedReport{report, now}
 	c.link.window.addFeedback(roomID, report.Feedback)
+}
+
+// RecordFirstLimit notes that a subscriber's feedback has limited its link. It returns the time until which that limit only
+// paces the subscriber's video, and pauses nothing. Limits that coincide may have the node's link as their cause, which the
+// rooms' feedback shows later.
+func (c *Controller) RecordFirstLimit(now time.Time) (pausesAt time.Time) {
+	isCoincident := now.Sub(c.firstLimitAt) < coincidenceTime
+	if c.firstLimitAt = now; isCoincident && now.Sub(c.link.reportedAt) < maxLossWindow {
+		return now.Add(coincidenceTime)
+	}
+	return now
 }
 
 // GetDirective returns the result of the last Update.

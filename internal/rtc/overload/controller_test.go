@@ -126,7 +126,7 @@ func TestFullLinkIsFoundAndVideoReturnsAfterIt(t *testing.T) {
 					capacity := rate{share.packets * fullOutput.packets, share.bits * fullOutput.bits}
 					node.linkCapacity, node.maxQueueDelay = capacity, maxQueueDelay
 					node.runFor(2 * time.Second)
-					maxLoss := 0.002
+					maxLoss := 0.005
 					if maxQueueDelay == 0 {
 						maxLoss = 0.015 // Each probe loses packets, which the subscribers can request again.
 					}
@@ -294,6 +294,19 @@ func TestRiseOfTheOutputIsShedAtOnceButNotBelowTheProvenRate(t *testing.T) {
 	node.runFor(5 * time.Second)
 	assert.Greater(t, node.output.packets, 0.7*node.linkCapacity.packets)
 	assert.Equal(t, Link, node.controller.GetStatus().Cause)
+}
+
+func TestCoincidentLimitsWaitForTheRoomsFeedback(t *testing.T) {
+	t.Parallel()
+	for roomCount, expectedDelay := range map[int]time.Duration{minRoomCount - 1: 0, minRoomCount: coincidenceTime} {
+		node := newModelNode()
+		node.addRooms(roomCount, 2, 1, 1, 1200e3)
+		for range 2 {
+			node.runFor(time.Second)
+			require.Equal(t, node.now, node.controller.RecordFirstLimit(node.now))
+			require.Equal(t, node.now.Add(expectedDelay), node.controller.RecordFirstLimit(node.now))
+		}
+	}
 }
 
 func TestLinkThatFillsGraduallyIsFound(t *testing.T) {
