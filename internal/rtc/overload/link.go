@@ -28,7 +28,7 @@ const (
 	// From minPacketLimitedRate on, or if a reduction of the bitrate was not enough, the packet rate is reduced too. No smaller
 	// link is likely to end at one.
 	minPacketLimitedRate = 30_000
-	// Protected audio is shed together with the video if more than a fifth of it does not fit.
+	// After a rise of the output, protected audio is shed together with the video if more than a fifth of it does not fit.
 	minProtectedRatio = 0.8
 	// Otherwise it follows once the video has at most negligibleVideoRatio of the audio's bitrate.
 	negligibleVideoRatio = 0.1
@@ -214,7 +214,8 @@ func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms deman
 	if delivered.packets >= minPacketLimitedRate || g.packets.limit.IsActive || g.futileCount > 1 {
 		factor := linkUsage * delivered.packets / max(computeMean(g.originals[:2]).packets, 1)
 		cost := max(factor, minReductionFactor) * allocation.computeCost(packetAudioWeight)
-		g.packets.reduceAllowedCost(cost, allocation, isWithoutVideo || cost < minProtectedRatio*rooms.predictProtectedCost(packetAudioWeight))
+		lacksAudio := g.followsRise && cost < minProtectedRatio*rooms.predictProtectedCost(packetAudioWeight)
+		g.packets.reduceAllowedCost(cost, allocation, isWithoutVideo || lacksAudio)
 	}
 	g.bits.reduceAllowedCost(linkUsage*delivered.bits, allocation, isWithoutVideo)
 	if g.followsRise && g.packets.limit.IsActive {
