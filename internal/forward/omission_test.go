@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 const middleLayer = 1 << 1
@@ -24,13 +25,15 @@ func TestSubscriberMovesDirectlyToAnOmittedLayer(t *testing.T) {
 	subscriber := room.subscribers[0]
 	frameCount, keyframeCount := subscriber.FrameCount, subscriber.KeyframeCount
 	room.setPreference(table.Preference{MaxHeight: 360})
-	for range 15 {
-		room.sendFrames(frameInterval)
-		require.NotEqualValues(t, 180, subscriber.Height)
-	}
+	var demand protocol.Layers
+	room.SetDemandHandler(func(_ uint64, latest protocol.Layers) { demand = latest })
+	room.sendFrames(700 * time.Millisecond)
+	require.EqualValues(t, 720, subscriber.Height, "it keeps its layer while the demand is on its way")
+	require.Equal(t, protocol.Layers{Counts: map[string]int{camera: 3}, Omitted: map[string]uint8{}}, demand)
+	room.omitted = 0
+	room.sendFrames(300 * time.Millisecond)
 	require.EqualValues(t, 360, subscriber.Height)
-	require.Zero(t, room.omitted)
-	require.GreaterOrEqual(t, subscriber.FrameCount-frameCount, 15)
+	require.GreaterOrEqual(t, subscriber.FrameCount-frameCount, 14)
 	require.LessOrEqual(t, subscriber.KeyframeCount-keyframeCount, 2)
 }
 
