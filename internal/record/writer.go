@@ -86,6 +86,10 @@ func (w *writer) saveUntilStopped(source *inbox, stop <-chan string, logger *slo
 func (w *writer) saveInputs(now time.Duration, inputs []input) error {
 	w.applyInputs(inputs)
 	savedUntil := now
+	if w.reconnecting.isActive {
+		// The timeline gets this gap only at its end.
+		savedUntil = w.reconnecting.startedAt
+	}
 	for _, track := range w.tracks {
 		completeUntil, err := track.writeFrames(now)
 		if err != nil {

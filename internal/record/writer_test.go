@@ -119,6 +119,18 @@ func TestTimelineNamesEachGap(t *testing.T) {
 		lesson[1].Entries[1], "the second part has found the end of the first")
 }
 
+func TestRecorderThatCrashesWhileReconnectingLeavesAGapFromTheDisconnect(t *testing.T) {
+	t.Parallel()
+	copied := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, t.TempDir())
+		s.addAction(3*time.Second, func() { s.callbacks.OnStateChange(client.StateReconnecting) })
+		s.addAction(9*time.Second, func() { s.disk.copyAfterPowerLoss(t, copied) })
+		s.finishAt(10 * time.Second)
+	})
+	require.Equal(t, []string{"not_recorded 3.0 unknown"}, listGaps(t, copied))
+}
+
 func TestVideoContinuesAtAKeyframeAfterALoss(t *testing.T) {
 	t.Parallel()
 	media, directory := getSignals(t), t.TempDir()
