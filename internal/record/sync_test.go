@@ -86,9 +86,12 @@ func TestPublisherClockCannotMisplaceTheMedia(t *testing.T) {
 		return func(now time.Duration) time.Duration { return map[bool]time.Duration{true: step}[now >= at] }
 	}
 	for name, offsets := range map[string][2]func(time.Duration) time.Duration{
-		"a step forward by an hour":    {newStep(stepAt+4*time.Second, time.Hour), newStep(stepAt, time.Hour)},
-		"a step backward by 2 s":       {newStep(stepAt, -2*time.Second), newStep(stepAt+time.Second, -2*time.Second)},
-		"a step forward by 600 ms":     {newStep(stepAt, 600*time.Millisecond), newStep(stepAt, 600*time.Millisecond)},
+		"a step forward by an hour": {newStep(stepAt+4*time.Second, time.Hour), newStep(stepAt, time.Hour)},
+		"a step backward by 2 s":    {newStep(stepAt, -2*time.Second), newStep(stepAt+time.Second, -2*time.Second)},
+		"a step forward by 600 ms":  {newStep(stepAt, 600*time.Millisecond), newStep(stepAt, 600*time.Millisecond)},
+		"one report that is late": {func(now time.Duration) time.Duration {
+			return newStep(11500*time.Millisecond, 200*time.Millisecond)(now) - newStep(12500*time.Millisecond, 200*time.Millisecond)(now)
+		}, nil},
 		"tracks with unrelated clocks": {newStep(0, 1000*time.Hour), nil},
 	} {
 		t.Run(name, func(t *testing.T) {
