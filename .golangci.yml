@@ -90,6 +90,8 @@ linters:
             - "**/internal/cluster/reachability/**"
             - "**/internal/sdk/clientstate/**"
             - "**/internal/sdk/splice/**"
+            - "**/internal/record/assembly/**"
+            - "**/internal/record/matroska/**"
             - "**/internal/rtc/negotiation/**"
             - "**/internal/rtc/sdp/**"
             - "**/internal/rtc/codec/**"
