@@ -113,6 +113,7 @@ Its receiver follows libsrtp's `rdbx.c` and pion/srtp 3.1.3, which estimate an i
 
 The exhaustive search has 32 sequence numbers and one stream, and bounds the packets, updates, claims and grants, but not the deliveries. The random schedules have five nodes and three streams, and half of them use the real layout.
 In a fifth of them the client's reports are false, and only nonces are audited.
+With `-large-bounds -seeds 300000`, six searches visit 1.8 million states, and the schedules have 2.5 million takeovers and 4.0 million reclaims, with up to 41 successive grants. Neither finds a violation.
 
 Each of these broken designs is applied to the state machines in a test, which requires the violation:
 
