@@ -27,7 +27,7 @@ func TestSubscriberMovesDirectlyToAnOmittedLayer(t *testing.T) {
 	room.setPreference(table.Preference{MaxHeight: 360})
 	var demand protocol.Layers
 	room.SetDemandHandler(func(_ uint64, latest protocol.Layers) { demand = latest })
-	room.sendFrames(700 * time.Millisecond)
+	room.sendFrames(1200 * time.Millisecond)
 	require.EqualValues(t, 720, subscriber.Height, "it keeps its layer while the demand is on its way")
 	require.Equal(t, protocol.Layers{Counts: map[string]int{camera: 3}, Omitted: map[string]uint8{}}, demand)
 	room.omitted = 0
