@@ -9,7 +9,7 @@ const (
 	// The provenRate is the highest of the current period and the previous one.
 	provenPeriod = 5 * time.Second
 	// An output of minRiseRatio times the provenRate has risen, as by the rooms of another node.
-	minRiseRatio = 1.2
+	minRiseRatio = 1.15
 )
 
 // rate is what crosses the node's link per second.

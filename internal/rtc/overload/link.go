@@ -58,7 +58,7 @@ type linkGovernor struct {
 	reportedAt time.Time
 	queue      sharedQueue
 	usualLoss  usualLoss
-	// originals is sent without the retransmissions, and has no bitrate.
+	// originals is sent without the retransmissions.
 	sent, originals sendHistory
 	proven          provenRate
 	// The first of congestedWindowCount windows ended at congestedAt.
@@ -84,7 +84,7 @@ type linkGovernor struct {
 func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, nodeLimit Limit) {
 	g.bits.audioWeight, g.packets.audioWeight = 1, packetAudioWeight
 	g.sent.addRate(sample.sent)
-	g.originals.addRate(rate{packets: sample.sent.packets - sample.retransmissionRate})
+	g.originals.addRate(sample.sent.scale(1 - sample.retransmissionRate/max(sample.sent.packets, 1)))
 	if g.isSettling(now) {
 		g.window.restart(now)
 	} else if shared, isComplete := g.window.takeMedians(now); isComplete {
@@ -168,7 +168,7 @@ func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback) (excess f
 		g.congestedWindowCount, g.futileCount = 0, 0
 		if g.usualLoss.addWindow(shared.loss); shared.queueDelay < maxProbeQueueDelay {
 			// The older part of the history is the one that this feedback describes.
-			g.proven.addRate(now, g.sent.computeMedian().lowerTo(computeMean(g.sent[4:])))
+			g.proven.addRate(now, g.originals.computeMedian().lowerTo(computeMean(g.originals[4:])))
 		}
 		return 0
 	}
