@@ -64,7 +64,7 @@ func (c *Controller) ReportRoom(now time.Time, roomID uint64, report RoomReport)
 		c.reports = map[uint64]timedReport{}
 	}
 	c.reports[roomID] = timedReport{report, now}
-	c.link.window.addFeedback(roomID, report.Feedback)
+	c.link.detector.window.addFeedback(roomID, report.Feedback)
 }
 
 // RecordFirstLimit notes that a subscriber's feedback has limited its link. It returns the time until which that limit only
@@ -72,7 +72,7 @@ func (c *Controller) ReportRoom(now time.Time, roomID uint64, report RoomReport)
 // rooms' feedback shows later.
 func (c *Controller) RecordFirstLimit(now time.Time) (pausesAt time.Time) {
 	isCoincident := now.Sub(c.firstLimitAt) < coincidenceTime
-	if c.firstLimitAt = now; isCoincident && now.Sub(c.link.reportedAt) < maxLossWindow {
+	if c.firstLimitAt = now; isCoincident && now.Sub(c.link.detector.reportedAt) < maxLossWindow {
 		return now.Add(coincidenceTime)
 	}
 	return now
@@ -111,17 +111,21 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	c.cpu.update(now, load, c.rooms, allocation)
 	retransmissionRate := float64(sample.RetransmittedPackets-previous.RetransmittedPackets) / elapsed.Seconds()
 	repairRate := retransmissionRate + float64(sample.HedgedPackets-previous.HedgedPackets)/elapsed.Seconds()
-	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive.Limit)
+	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive)
 
 	limit, isLossShared := c.cpu.limit.intersect(c.link.limit), c.link.isLossShared(now)
+	isOverflowing, mayReduceForLink := c.link.isOverflowing(now), c.link.detector.hasEvidence() || c.link.detector.hasOutputRisen()
 	c.directive = Directive{
-		Limit: limit, NeedsDemand: limit.IsActive || load.lateShare >= minLateShare || isLossShared || c.link.hasEvidence() || c.link.hasOutputRisen(),
-		ReducedAt: c.cpu.reducedAt, DropsExpiredPackets: c.cpu.isWithoutVideo(),
-		IsLossShared: isLossShared, RevokesLimitsSince: c.link.getRevocationStart(now),
-		SuspendsVideoRepairs: c.link.isOverflowing(now),
-		RationsRepairs:       c.repairs.update(now, sent.packets-repairRate, repairRate) || c.link.limit.IsActive || c.link.isOverflowing(now),
+		Limit:                limit,
+		NeedsDemand:          limit.IsActive || load.lateShare >= minLateShare || isLossShared || mayReduceForLink,
+		ReducedAt:            c.cpu.reducedAt,
+		DropsExpiredPackets:  c.cpu.isWithoutVideo(),
+		PaddingShares:        c.link.probe.getPaddingShares(now),
+		IsLossShared:         isLossShared,
+		RevokesLimitsSince:   c.link.getRevocationStart(now),
+		SuspendsVideoRepairs: isOverflowing,
+		RationsRepairs:       c.repairs.update(now, sent.packets-repairRate, repairRate) || c.link.limit.IsActive || isOverflowing,
 	}
-	c.directive.PaddingShares = c.link.probe.getPaddingShares(now)
 }
 
 func (c *Controller) collectDemands(now time.Time) (allocation Traffic) {

@@ -245,7 +245,7 @@ func TestBriefSharedQueueLowersNoLimit(t *testing.T) {
 	slowAt := node.now
 	shedTime := node.runFor(800 * time.Millisecond).shedTime
 	require.True(t, node.directive.IsLossShared)
-	require.WithinRange(t, node.directive.RevokesLimitsSince, slowAt.Add(-queueLead), slowAt.Add(UpdateInterval))
+	require.WithinRange(t, node.directive.RevokesLimitsSince, slowAt.Add(-evidenceLead), slowAt.Add(UpdateInterval))
 	node.linkCapacity.bits *= 5
 	require.Zero(t, shedTime+node.runFor(3*time.Second).shedTime)
 	require.False(t, node.directive.IsLossShared)

@@ -3,21 +3,12 @@ package overload
 import "time"
 
 const (
-	// A link that has just carried the same output may only be slow for a moment, so it must lose packets in trialWindowCount
-	// consecutive windows. If the output has risen, or a reduction has not ended the loss, quickWindowCount suffice. A rise with
-	// minOverflowLoss needs only one.
-	trialWindowCount = 6
-	quickWindowCount = 2
 	// settleTime is the time from a reduction until the feedback describes its effect.
 	settleTime = 500 * time.Millisecond
-	// drainTime is the part of it in which the link is still full. Repairs are suspended then, and from minOverflowLoss on.
-	drainTime       = 2 * UpdateInterval
-	minOverflowLoss = 0.1
-	// A subscriber's feedback can show the node's link this much earlier than the node reduces its output, or sees loss or a queue.
-	reductionLead = 2000 * time.Millisecond
-	queueLead     = 700 * time.Millisecond
-	// suspicionTime outlasts the window that follows one with excessive loss.
-	suspicionTime = minLossWindow + UpdateInterval
+	// drainTime is the part of it in which the link is still full.
+	drainTime = 2 * UpdateInterval
+	// A subscriber's feedback can show the node's link reductionLead earlier than the node reduces its output.
+	reductionLead = 2 * time.Second
 	// A bottleneck delivers as much as before if it is offered less. Loss is therefore the subscribers' own if it stays above
 	// persistentLossRatio of its value through maxFutileCount reductions, while the delivery falls below reducedDeliveryRatio.
 	// It is then tolerated for toleranceTime. That does not apply to loss that began with a rise of the output.
@@ -40,33 +31,12 @@ const (
 	capacityLifetime = 30 * time.Second
 )
 
-// linkSample describes the time since the previous sample.
-type linkSample struct {
-	sent rate
-	// retransmissionRate is part of sent.packets.
-	retransmissionRate float64
-}
-
-// linkGovernor keeps the output of a node within its network link. That link can end beyond the socket, so its only
-// evidence is loss or a queue that most rooms share.
+// linkGovernor keeps the output of a node within its network link.
 type linkGovernor struct {
 	// limit is the lower one of the two budgets.
 	limit         Limit
 	bits, packets linkBudget
-	window        feedbackWindow
-	// reportedAt is the end of the last complete window.
-	reportedAt time.Time
-	queue      sharedQueue
-	usualLoss  usualLoss
-	// originals is sent without the retransmissions.
-	sent, originals sendHistory
-	proven          provenRate
-	// The first of congestedWindowCount windows ended at congestedAt.
-	congestedWindowCount int
-	congestedAt          time.Time
-	// The last window with excessive loss ended at suspectedAt, and had suspectedLoss.
-	suspectedAt   time.Time
-	suspectedLoss float64
+	detector      linkDetector
 
 	// capacity is what the link delivered when it was last full.
 	capacity rate
@@ -74,29 +44,22 @@ type linkGovernor struct {
 	startedAt, reducedAt, limitedAt time.Time
 	followsRise                     bool
 	// futileCount reductions have not lowered the loss from reducedLoss.
-	reducedLoss    float64
-	futileCount    int
-	toleratedUntil time.Time
-	probe          linkProbe
+	reducedLoss float64
+	futileCount int
+	probe       linkProbe
 }
 
-// update takes the node's limit, under which the rooms have made allocation.
-func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, nodeLimit Limit) {
+// update takes the directive under which the rooms have reported their demands and allocation.
+func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, directive Directive) {
 	g.bits.audioWeight, g.packets.audioWeight = 1, packetAudioWeight
-	g.sent.addRate(sample.sent)
-	g.originals.addRate(sample.sent.scale(1 - sample.retransmissionRate/max(sample.sent.packets, 1)))
-	if g.isSettling(now) {
-		g.window.restart(now)
-	} else if shared, isComplete := g.window.takeMedians(now); isComplete {
-		g.reportedAt = now
-		if excess := g.addWindow(now, shared); excess > 0 {
+	if g.detector.addSample(sample); g.isSettling(now) {
+		g.detector.window.restart(now)
+	} else if shared, isComplete := g.detector.takeWindow(now); isComplete {
+		if excess := g.addWindow(now, shared, directive.NeedsDemand); excess > 0 {
 			g.handleCongestion(now, excess, rooms, allocation)
 		}
 	}
-	if now.Sub(g.reportedAt) >= 2*maxLossWindow {
-		g.queue, g.congestedWindowCount = sharedQueue{}, 0 // Too few rooms are left to end them.
-	}
-	if g.limit.IsActive && g.limit == nodeLimit && !g.isSettling(now) && !g.hasEvidence() {
+	if g.limit.IsActive && g.limit == directive.Limit && !g.isSettling(now) && !g.detector.hasEvidence() {
 		g.getLimitingBudget().fillBudget(now, allocation)
 		g.advanceProbe(now, rooms.sumTraffic(), allocation)
 	} else {
@@ -117,94 +80,58 @@ func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, a
 // isConfirmed describes the current limit, or else the last one.
 func (g *linkGovernor) isConfirmed() bool { return g.limitedAt.Sub(g.startedAt) >= confirmationTime }
 
-func (g *linkGovernor) hasOutputRisen() bool {
-	return g.proven.isExceededBy(g.originals.computeMedian().packets)
-}
-
-// hasEvidence reports whether the next window may cause a reduction.
-func (g *linkGovernor) hasEvidence() bool { return g.congestedWindowCount > 0 || g.queue.exists() }
-
 func (g *linkGovernor) isSettling(now time.Time) bool { return now.Sub(g.reducedAt) < settleTime }
 
 // isOverflowing reports whether a repair is likely to be lost, or to displace another packet.
 func (g *linkGovernor) isOverflowing(now time.Time) bool {
-	return g.limit.IsActive && now.Sub(g.reducedAt) < drainTime || now.Sub(g.suspectedAt) < suspicionTime && g.suspectedLoss >= minOverflowLoss
+	return g.limit.IsActive && now.Sub(g.reducedAt) < drainTime || g.detector.hasHeavyLoss(now)
 }
 
 func (g *linkGovernor) isLossShared(now time.Time) bool {
-	isUnconfirmed := g.futileCount > 0 && now.Sub(g.reducedAt) < settleTime+maxLossWindow
-	return g.isSettling(now) || isUnconfirmed || g.queue.isOnTrial(now) || now.Sub(g.suspectedAt) < suspicionTime || g.probe.isInEffect(now)
+	awaitsEffect := g.futileCount > 0 && now.Sub(g.reducedAt) < settleTime+maxLossWindow
+	return g.isSettling(now) || awaitsEffect || g.detector.isSuspicious(now) || g.probe.isInEffect(now)
 }
 
 // getRevocationStart returns the time from which the subscribers' limits have reacted to the node's link, or the zero time.
 func (g *linkGovernor) getRevocationStart(now time.Time) time.Time {
-	switch {
-	case g.limit.IsActive && g.isSettling(now):
+	if g.limit.IsActive && g.isSettling(now) {
 		return g.reducedAt.Add(-reductionLead)
-	case g.queue.isOnTrial(now):
-		return g.queue.startedAt.Add(-queueLead)
-	case g.congestedWindowCount > 0:
-		return g.congestedAt.Add(-queueLead)
 	}
-	return time.Time{}
+	return g.detector.getEvidenceStart(now)
 }
 
-// addWindow returns the fraction of the output that has not arrived if shared completes the evidence of a full link, or else 0.
-func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback) (excess float64) {
-	usual := g.usualLoss
-	hasRisen := g.hasOutputRisen()
-	if now.Before(g.toleratedUntil) && !hasRisen {
-		usual.fraction = max(usual.fraction, g.reducedLoss)
-	}
-	isExcessive := usual.isExcessive(shared, g.limit.IsActive)
+// addWindow returns the result of linkDetector.addWindow. A reduction needs the rooms' demands, which hasDemands tells.
+func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback, hasDemands bool) (excess float64) {
+	isExcessive := g.detector.isExcessive(now, shared, g.limit.IsActive)
 	if g.probe.addWindow(now, shared.queueDelay, isExcessive) {
 		return 0
 	}
-	if excess = g.queue.addWindow(now, shared.queueDelay); excess > 0 {
-		g.congestedWindowCount = 0
-		return max(excess, shared.loss)
+	requiredCount := g.detector.getRequiredWindowCount(shared, g.limit.IsActive, g.futileCount > 0)
+	if !hasDemands {
+		requiredCount = max(requiredCount, quickWindowCount)
 	}
-	if !isExcessive {
-		g.congestedWindowCount, g.futileCount = 0, 0
-		if g.usualLoss.addWindow(shared.loss); shared.queueDelay < maxProbeQueueDelay {
-			// The older part of the history is the one that this feedback describes.
-			g.proven.addRate(now, g.originals.computeMedian().lowerTo(computeMean(g.originals[4:])))
-		}
-		return 0
+	if excess = g.detector.addWindow(now, shared, isExcessive, requiredCount); excess == 0 && !isExcessive {
+		g.futileCount = 0
 	}
-	g.suspectedAt, g.suspectedLoss = now, shared.loss
-	if g.congestedWindowCount++; g.congestedWindowCount == 1 {
-		g.congestedAt = now
-	}
-	requiredCount := trialWindowCount
-	if hasRisen && shared.loss >= minOverflowLoss && !g.limit.IsActive {
-		requiredCount = 1
-	} else if hasRisen || g.futileCount > 0 {
-		requiredCount = quickWindowCount
-	}
-	if g.congestedWindowCount < requiredCount {
-		return 0
-	}
-	g.congestedWindowCount = 0
-	return shared.loss
+	return excess
 }
 
 func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms demands, allocation Traffic) {
-	g.queue = sharedQueue{}
-	delivered := g.sent.getReportedRate().scale((1 - loss) / (1 - g.usualLoss.fraction))
+	delivered := g.detector.computeDeliveredRate(loss)
 	if !g.limit.IsActive {
 		g.startedAt, g.limitedAt = now, now
 	}
-	if g.futileCount == 0 && g.hasOutputRisen() {
+	if g.futileCount == 0 && g.detector.hasOutputRisen() {
 		// The burst of a takeover also delays and overflows the subscribers' hosts, so less arrives than the link can carry.
-		delivered, g.followsRise = delivered.raiseTo(g.proven.getRate().scale(1/linkUsage)), true
+		delivered, g.followsRise = delivered.raiseTo(g.detector.proven.getRate().scale(1/linkUsage)), true
 	}
 	switch {
 	case g.futileCount == 0 || loss < persistentLossRatio*g.reducedLoss:
 		g.capacity, g.reducedLoss, g.futileCount = delivered, loss, 0
 	case g.futileCount >= maxFutileCount && !g.followsRise &&
 		delivered.packets < reducedDeliveryRatio*g.capacity.packets && delivered.bits < reducedDeliveryRatio*g.capacity.bits:
-		g.bits.budget, g.packets.budget, g.capacity, g.toleratedUntil = budget{}, budget{}, rate{}, now.Add(toleranceTime)
+		g.bits.budget, g.packets.budget, g.capacity = budget{}, budget{}, rate{}
+		g.detector.tolerateLoss(now.Add(toleranceTime), g.reducedLoss)
 		return
 	}
 	isWithoutVideo := g.limit.IsActive && allocation.Video <= negligibleVideoRatio*allocation.Audio
@@ -212,14 +139,14 @@ func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms deman
 		return // Nothing is left to shed.
 	}
 	if delivered.packets >= minPacketLimitedRate || g.packets.limit.IsActive || g.futileCount > 1 {
-		factor := linkUsage * delivered.packets / max(computeMean(g.originals[:2]).packets, 1)
+		factor := linkUsage * delivered.packets / max(computeMean(g.detector.originals[:2]).packets, 1)
 		cost := max(factor, minReductionFactor) * allocation.computeCost(packetAudioWeight)
 		lacksAudio := g.followsRise && cost < minProtectedRatio*rooms.predictProtectedCost(packetAudioWeight)
 		g.packets.reduceAllowedCost(cost, allocation, isWithoutVideo || lacksAudio)
 	}
 	g.bits.reduceAllowedCost(linkUsage*delivered.bits, allocation, isWithoutVideo)
 	if g.followsRise && g.packets.limit.IsActive {
-		g.bits.raiseAllowedCost(g.proven.getRate().bits) // Fewer packets are fewer bits, which tells nothing about the bitrate.
+		g.bits.raiseAllowedCost(g.detector.proven.getRate().bits) // Fewer packets are fewer bits, which tells nothing about the bitrate.
 	}
 	g.reducedAt, g.probe = now, linkProbe{dueAt: now.Add(firstProbeDelay)}
 }
@@ -245,9 +172,9 @@ func (g *linkGovernor) advanceProbe(now time.Time, demand, allocation Traffic) {
 	if !g.probe.isDue(now) || withheldBitrate <= 0 {
 		return
 	}
-	g.window.restart(now)
+	g.detector.window.restart(now)
 	gain, limiting := g.probe.start(now), g.getLimitingBudget()
-	if proven := g.proven.getRate(); g.probe.successCount > 0 && !g.followsRise {
+	if proven := g.detector.proven.getRate(); g.probe.successCount > 0 && !g.followsRise {
 		// The link has probably been slow only for a moment, so the second probe tests the earlier output.
 		gain = max(gain, maxFillRatio/linkUsage*max(proven.packets/max(g.capacity.packets, 1), proven.bits/max(g.capacity.bits, 1)))
 	}
