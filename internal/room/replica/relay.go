@@ -71,21 +71,21 @@ func (s *relaySearch) selectRelays(relays []Relay, standbyURL string) (selected 
 // mayKeepTransport reports whether attach continues the session's transport. It runs between two connections.
 func (r *Replica) mayKeepTransport(session *session, attach Attach) bool {
 	resume, kept := attach.Hello.Resume, session.transport
-	switch {
-	case resume == nil || kept == nil:
+	if resume == nil || kept == nil {
 		return false
-	case kept.tunnel.URL == "" && attach.Tunnel.URL != "":
-		// A Hello to the standby names the transport of that link, although the client still has this one.
-		isNamed := resume.TransportID == kept.generation || resume.TransportID != 0 && attach.Hello.HasCapability(protocol.CapabilityLinks)
-		return isNamed && r.hasOutlastedSignaling(session)
-	default:
-		return resume.TransportID == kept.generation && kept.tunnel.URL == attach.Tunnel.URL
 	}
+	isNamed, isDirect := resume.TransportID == kept.generation, kept.tunnel.URL == "" || kept.hasConnected && kept.relayURL == ""
+	if kept.tunnel.URL == attach.Tunnel.URL || attach.Tunnel.URL == "" && isDirect {
+		return isNamed
+	}
+	// A Hello to the standby names the transport of that link, although the client still has this one.
+	isNamed = isNamed || resume.TransportID != 0 && attach.Hello.HasCapability(protocol.CapabilityLinks)
+	return isNamed && isDirect && r.hasOutlastedSignaling(session)
 }
 
 // hasOutlastedSignaling excludes packets that merely trail the last message, and may have ended with it.
 func (r *Replica) hasOutlastedSignaling(session *session) bool {
-	return r.hasLivePackets(session) && session.mediaReceivedAt-session.getSignalingTime() > maxLivePacketAge
+	return r.hasRecentMedia(session) && session.mediaReceivedAt-session.getSignalingTime() > maxLivePacketAge
 }
 
 func (r *Replica) hasLivePackets(session *session) bool {
@@ -118,7 +118,10 @@ func (r *Replica) listCandidates(session *session, attach Attach) (candidates []
 func (w *writer) replaceSilentTransports(elapsed time.Duration) {
 	for _, session := range w.sessions {
 		if !w.isResponsive(session) {
-			session.downlinkSilentFor = 0
+			// A client that is late with its pings may be as late with its packets.
+			if session.downlinkSilentFor = 0; session.transport != nil {
+				session.transport.awaitedAt = w.uptime
+			}
 			continue
 		}
 		if session.transport.hasStreams {

@@ -78,7 +78,12 @@ func TestTunneledClientWhosePacketsMayStillArriveGetsBothPaths(t *testing.T) {
 	f.joinRoom("alice")
 	f.advanceTime(time.Second)
 	f.tunnel = buildRelay(2)
-	f.requirePorts(f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 1}), ownPort, 2)
+	alice := f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 1})
+	f.requirePorts(alice, ownPort, 2)
+
+	f.stepOwner(replica.MediaReceived{TransportID: uint64(alice.id)})
+	f.tunnel = replica.Relay{}
+	require.EqualValues(t, 2, f.resumeSession("alice", 3, protocol.Resume{Sequence: 1, TransportID: 2}).welcome.TransportID, "its media is not relayed")
 }
 
 func TestClientWithoutMediaIsOfferedEveryRelayInTurn(t *testing.T) {
