@@ -81,4 +81,5 @@ The first version ended a mute at the unmute event, and so showed the last frame
 ## Checked by hand
 On a tmpfs that filled up, the backend got `disk_full` with the system's error, the files played, and recording continued 3 s after space was freed.
 A recorder that was paused for 8 s saved the 6 s that waited in its socket at their right times, and named the other 2 s as a gap.
+Chromium showed each of the four rotations upright. A simulcast camera of Chromium decoded without a warning through changes of layer, a restart and a pause of its node.
 A power loss is only simulated, by keeping what each `Sync` has covered. That does not test the syncs of directories.

@@ -25,7 +25,7 @@ const (
 	listTimeout         = 2 * time.Second
 	// A failed disk works again once it has saved probeBytes within maxProbeDuration.
 	probeBytes       = 16 << 20
-	maxProbeDuration = 2 * time.Second
+	maxProbeDuration = 5 * time.Second
 	probeInterval    = 5 * time.Second
 )
 

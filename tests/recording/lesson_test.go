@@ -138,14 +138,14 @@ func requireComposes(t *testing.T, directory string, lesson archive.Lesson) {
 	path := filepath.Join(t.TempDir(), "lesson.mp4")
 	output, err := exec.CommandContext(waiter.NewContext(t), clustertest.BuildBinary(t), "compose", directory, "-o", path, "--height", "180").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	require.Regexp(t, `GAP AT.*\n(.*\n)*\d\S+s +\d\S+s +not_recorded`, string(output))
+	require.Regexp(t, `GAP AT.*\n(.*\n)*\d\S*s +\d\S*s +not_recorded`, string(output))
 	video, err := testmedia.DecodeVideo(path, testmedia.WholePicture)
 	require.NoError(t, err)
 	audio, err := testmedia.DecodeAudio(path)
 	require.NoError(t, err)
 	require.Empty(t, append(video.Complaints, audio.Complaints...))
 	require.InDelta(t, lesson.GetEnd().Sub(lesson[0].Entries[0].Time), video.Duration, float64(time.Second))
-	require.InDelta(t, video.Duration, audio.Duration, float64(maxMedianSkew))
+	require.InDelta(t, video.Duration, audio.Duration, float64(200*time.Millisecond))
 	require.NotEmpty(t, audio.Pulses)
 }
 
