@@ -1,9 +1,13 @@
 package upgrade_test
 
 import (
+	"bytes"
 	"encoding/json"
+	"os"
 	"os/exec"
+	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -93,4 +97,27 @@ func TestReleasedSDKSurvivesACrashAndADrain(t *testing.T) {
 	require.NoError(t, second.Terminate(waiter.NewContext(t)))
 	waitForOwner(second)
 	require.Len(t, current.Participants(), 2)
+}
+
+func TestReleasedSDKIsRelayed(t *testing.T) {
+	binary := buildRelease(t, releaseCommit, "participant")
+	c := clustertest.Start(t, localcluster.Config{Binary: clustertest.BuildBinary(t)})
+	getDirectStatus := startReleasedParticipant(t, binary, signToken(t, c, "algebra", "direct"), c.URLs()[:1])
+	waiter.WaitUntil(t, "the room has an owner", func() bool { return getDirectStatus().CommitCount > 0 })
+	logs := make([][]byte, len(c.Nodes))
+	for index, node := range c.Nodes {
+		var err error
+		logs[index], err = os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+	}
+	ownerIndex := slices.IndexFunc(logs, func(log []byte) bool { return bytes.Contains(log, []byte("room claimed")) })
+	require.NotEqual(t, -1, ownerIndex)
+	owner := c.Nodes[ownerIndex]
+	mediaAddress := regexp.MustCompile(`"media_addresses":\["([^"]+)"`).FindSubmatch(logs[ownerIndex])[1]
+	t.Setenv("BLOCKED_ADDRESSES", strings.TrimPrefix(owner.URL, "ws://")+" "+string(mediaAddress))
+	getRelayedStatus := startReleasedParticipant(t, binary, signToken(t, c, "algebra", "relayed"), c.URLs())
+	waiter.WaitUntil(t, "both receive audio from the same owner", func() bool {
+		direct, relayed := getDirectStatus(), getRelayedStatus()
+		return relayed.CommitCount > 0 && min(direct.PacketCount, relayed.PacketCount) > 25 && direct.PacketNode == owner.Name && relayed.PacketNode == owner.Name
+	})
 }

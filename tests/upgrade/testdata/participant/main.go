@@ -1,12 +1,16 @@
 // Command participant is built inside the previous release's tree, against its SDK. It joins with the token and the
 // URLs in its arguments, sends audio, keeps changing the mute flag of a second track, and prints its status as JSON lines.
+// It cannot reach the addresses in the environment variable BLOCKED_ADDRESSES.
 package main
 
 import (
 	"context"
 	"encoding/json"
 	"log"
+	"net"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,7 +35,7 @@ func main() {
 	audio := client.TrackConfig{Kind: protocol.KindAudio}
 	voice, toggled := client.NewLocalTrack(audio), client.NewLocalTrack(audio)
 	session, err := client.Join(context.Background(), client.Config{
-		Token: os.Args[1], URLs: os.Args[2:], Tracks: []*client.LocalTrack{voice, toggled},
+		Dial: dialUnlessBlocked, Token: os.Args[1], URLs: os.Args[2:], Tracks: []*client.LocalTrack{voice, toggled},
 		OnPacket: func(packet client.Packet) {
 			updateStatus(func() { status.PacketNode, status.PacketCount = packet.Node, status.PacketCount+1 })
 		},
@@ -60,4 +64,11 @@ func main() {
 			log.Fatal(err)
 		}
 	}
+}
+
+func dialUnlessBlocked(ctx context.Context, network, address string) (net.Conn, error) {
+	if slices.Contains(strings.Fields(os.Getenv("BLOCKED_ADDRESSES")), address) {
+		return nil, os.ErrDeadlineExceeded
+	}
+	return new(net.Dialer).DialContext(ctx, network, address)
 }
