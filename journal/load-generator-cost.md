@@ -31,6 +31,20 @@ That is **4.2 µs**, beside the nodes' 13.5.
 arrival times from the kernel's timestamps. No `epoll` set is needed, and an arriving datagram wakes no thread. A gate therefore remembers when it last opened and closed.
 Sockets behind a rate limit share a queue, and are read in every tick to keep its order. Perfect links keep the direct path, where a tick would add to the measured delay.
 
+## The full field load
+
+`rsfu load run field-crash` on an idle 32-core machine, three runs of each row. A cell is their range.
+
+| Build and workers | Clients' CPU-seconds | Divided by the nodes' | Lag, p99, ms | Restore, p50; p99, ms |
+| --- | --- | --- | --- | --- |
+| 14c1d57, loops on Go timers: 16 workers of 2 cores | 113–122 | 1.71–1.74 | 2.9–3.7 | 160–176; 381–384 |
+| The same with `--worker-cores 1` | 89–95 | 1.40–1.42 | 13.6–14.0 | 174–189; 376–402 |
+| 717575c, a thread for each loop: 16 workers of 2 cores | 121–129 | 1.79–1.80 | 1.7–2.0 | 162–165; 373–385 |
+| The same with `--workers 3 --worker-cores 6` | 98–106 | 1.59–1.62 | 1.7–1.9 | 151–164; 368–392 |
+
+**The aim is missed.** A thread for each loop costs 4%, against the guess that warm caches would pay for it. It stays because it halves the lag.
+Each thread that wakes once a millisecond costs about 6% of a core on these virtual machines, so fewer and larger workers are cheaper.
+
 ## Wrong guesses
 
 - **That goroutine switches were most of the cost.** Removing three per packet gained only a fifth. The rest is cache misses: a packet touches some tens of cache lines of a
@@ -59,3 +73,6 @@ Sockets behind a rate limit share a queue, and are read in every tick to keep it
 | Those timers and signaling themselves | 12% |
 
 The first row is the product's code, spread over a dozen structures. No function in it has over 4%.
+
+A client holds about 0.5 MB of heap, of which a fifth is its publisher's retransmission cache, and 2.0 to 2.4 MB of memory, because a worker collects garbage rarely.
+232 joins without media, a third of them into rooms of 40, took 20 ms of CPU time each, as much as the nodes did. No part of that had over 15%.
