@@ -32,3 +32,5 @@ The early rule needs half of all workers' CPU time. In `BenchmarkForwarding`, a 
 By that profile, the room would have to send over 2 million packets a second. We kept the rule, because a lower share would take two stalls of a busy node for an overload.
 
 **Tests.** `TestCPUTimePerWorkerFollowsTheProcessClock`, `TestShedderActsBeforeAGrowingWaitReachesASecond`, `TestRoomShedsVideoAtItsSecondLateBatch` and `TestShedderDropsAudioOnlyIfSheddingVideoIsNotEnough`.
+
+The [overload controller](overload-controller.md) has since replaced the shedder and these tests.

@@ -21,3 +21,5 @@ If the load generator was stopped too, no packet showed a delay, and check 8 rig
 **Cost.** A node that other processes leave under half of its workers' CPU time sheds video only after a period of four batches, as it did before that fix.
 
 **Test.** `TestShedderDistinguishesConsecutiveStallsFromOverload`.
+
+The [overload controller](overload-controller.md) has since replaced the shedder and these tests.
