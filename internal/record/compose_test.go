@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -95,6 +96,34 @@ func TestComposedVideoHasEveryFileAtItsTime(t *testing.T) {
 			require.ErrorContains(t, err, "exists")
 		})
 	}
+}
+
+func TestPublisherOfInvalidMediaDoesNotPreventTheVideo(t *testing.T) {
+	t.Parallel()
+	media, directory := getSignals(t), t.TempDir()
+	microphone, camera := newParticipantStreams(period{0, 3 * time.Second})
+	noise, garbage := newStream("eve", protocol.KindAudio, camera.span), newStream("eve", protocol.KindVideo, camera.span)
+	garbage.track.Codec = protocol.CodecH264
+	// The keyframe keeps its parameter sets, and the Opus packet has two frames that cannot be of equal size.
+	video := media.layers[protocol.CodecH264][0]
+	parameterSets, _, _ := bytes.Cut(video.Frames[0], []byte{0, 0, 1, 0x65})
+	video.Frames = [][]byte{slices.Concat(parameterSets, []byte{0, 0, 1, 0x65, 0x80, 1, 1, 1, 1})}
+	invalid := signals{testmedia.Audio{{0xf1, 1, 2, 3}}, map[protocol.Codec][]testmedia.Video{protocol.CodecH264: {video}}}
+	synctest.Test(t, func(t *testing.T) {
+		s := startSimulation(t, directory, describeParticipant(microphone, camera), describeParticipant(noise, garbage))
+		s.addStream(media, microphone)
+		s.addStream(media, camera)
+		s.addStream(invalid, noise)
+		s.addStream(invalid, garbage)
+		s.finishAt(3 * time.Second)
+	})
+	config := compose.Config{Directories: []string{directory}, OutputPath: filepath.Join(t.TempDir(), "lesson.mp4"), Height: 180, FFmpeg: "ffmpeg", Log: io.Discard}
+	_, err := compose.WriteVideo(t.Context(), config)
+	require.NoError(t, err)
+	decodedAudio, audioError := testmedia.DecodeAudio(config.OutputPath)
+	decodedVideo, err := testmedia.DecodeVideo(config.OutputPath, "16:16:72:82")
+	require.NoError(t, errors.Join(audioError, err))
+	require.Len(t, testmedia.MeasureSkews(decodedAudio, decodedVideo, 0), 1)
 }
 
 func TestComposeRefusesBadInputAndLeavesNoFile(t *testing.T) {

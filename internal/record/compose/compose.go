@@ -44,7 +44,7 @@ type Config struct {
 	Height     int
 	// FFmpeg is a path, or a name in $PATH.
 	FFmpeg string
-	// Log gets ffmpeg's errors, and a line for each file that is missing.
+	// Log gets ffmpeg's errors, and a line for each file that is left out.
 	Log io.Writer
 }
 
@@ -83,7 +83,10 @@ func WriteVideo(ctx context.Context, config Config) ([]TimelineEntry, error) {
 	for _, entry := range lesson.MergeTimelines() {
 		timeline = append(timeline, TimelineEntry{float64(entry.Time.Sub(origin).Milliseconds()) / 1000, entry})
 	}
-	if err := j.encodeVideo(ctx, listNames(lesson)); err != nil {
+	if err = j.encodeVideo(ctx, listNames(lesson)); err != nil && j.dropUndecodableClips(ctx) {
+		err = j.encodeVideo(ctx, listNames(lesson))
+	}
+	if err != nil {
 		return nil, err
 	}
 	return timeline, j.publishOutputs(timeline)
@@ -186,8 +189,28 @@ func (j *job) encodeVideo(ctx context.Context, names map[string]string) error {
 	return nil
 }
 
+// dropUndecodableClips keeps a publisher of invalid media from costing the others their video. It reports whether it
+// has dropped some clips, but not all.
+func (j *job) dropUndecodableClips(ctx context.Context) bool {
+	var kept []clip
+	var droppedPaths []string
+	for _, c := range j.graph.clips {
+		if j.newCommand(ctx, "-f", "matroska", "-i", "file:"+c.path, "-abort_on", "empty_output", "-frames", "1", "-f", "null", "-").Run() == nil {
+			kept = append(kept, c)
+		} else {
+			droppedPaths = append(droppedPaths, c.path)
+		}
+	}
+	if ctx.Err() != nil || len(kept) == 0 || len(droppedPaths) == 0 {
+		return false
+	}
+	_, _ = fmt.Fprintf(j.Log, "%q cannot be decoded; trying again without\n", droppedPaths)
+	j.graph = newGraph(kept, j.Height, j.graph.duration)
+	return true
+}
+
 func (j *job) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
-	command := exec.CommandContext(ctx, j.FFmpeg, append([]string{"-nostdin", "-loglevel", "error"}, arguments...)...)
+	command := exec.CommandContext(ctx, j.FFmpeg, append([]string{"-nostdin", "-y", "-loglevel", "error", "-max_error_rate", "1"}, arguments...)...)
 	command.Dir = j.workDirectory
 	return command
 }
