@@ -76,10 +76,14 @@ One ffmpeg graph overlays every file on a black background. Cutting the lesson i
 
 With ffmpeg's default of a thread per core in each filter, 27 s of a class of 40 had not finished after a minute on 26 busy cores. With one filter thread it took 38 s.
 
+One file of invalid H.264 made ffmpeg fail for the whole lesson; invalid VP8 and Opus did not. After a failure, each file is now probed, and the graph runs again without those that have no frame.
+600 files took 47 s for 6 s of video on two busy cores, which was not investigated.
+
 The first version ended a mute at the unmute event, and so showed the last frame from before the mute until the next keyframe. The test of the composed video found that. The timeline's `resumed` line now ends it.
 
 ## Checked by hand
 On a tmpfs that filled up, the backend got `disk_full` with the system's error, the files played, and recording continued 3 s after space was freed.
 A recorder that was paused for 8 s saved the 6 s that waited in its socket at their right times, and named the other 2 s as a gap.
+With `-every-byte`, ffmpeg decoded every complete frame of an Opus, a VP8 and an H.264 file of 3 s, cut at each byte after the first frame. The default test cuts about 70 times per file.
 Chromium showed each of the four rotations upright. A simulcast camera of Chromium decoded without a warning through changes of layer, a restart and a pause of its node.
 A power loss is only simulated, by keeping what each `Sync` has covered. That does not test the syncs of directories.
