@@ -26,3 +26,9 @@ The machine's idle time would also show other processes. We left it out: on a sh
 ## Partners in a zone's loss
 On a ring of hashes, a node is the preferred partner of 3 nodes of another zone on average, but of more wherever several of those are neighbors. Each gives it a sixth of its rooms.
 The ring now spaces each zone's nodes evenly, so that with equal zones each node has the same number. In return, a node that comes or goes shifts the others of its zone by up to one position. That changes who exchanges heartbeats, but no standby.
+
+## A wrong limit
+In [the second run of the peak](peak-runs.md), short stalls made 49 of 60 nodes take their links for full, at as little as a sixth of what they later carried. The learned capacity held for over a minute while the nodes carried more than that.
+They deferred joins, and the standbys went to the few others, so a lost zone still gave one survivor 98 rooms and another 7.
+
+A load that a node carries without shedding now raises its learned capacity at once. A standby's choice skips full partners only while they are at most half, and favors an empty one by at most 2.5 times instead of 5.

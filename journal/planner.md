@@ -24,7 +24,7 @@ Utilizations therefore refer to the configured capacity, and the measured one on
 In the model's `small-links-zone-pause`, with 30 nodes and 3,630 clients, about 15 survivors shed while the zone is away. None does from 4 s after its return on, with seeds 1 to 3.
 
 `full-link` on real processes, one run on 4 shared cores: the node began to hand rooms over 3 s after its link was halved, 5 of 8 rooms had left after 5.3 s, and no other room moved or lost a packet.
-That was with 2 s of shedding as the trigger. It is now 3.5 s, because the engine sheds for up to 2.5 s when its subscribers' own links lose packets together.
+That was with 2 s of shedding as the trigger. The engine now reports a full link only after 5 s, which then counts at once, and a lack of CPU time counts after 3.5 s.
 
 ## Partners
 With 8 partners, of which 6 are in other zones, a node's failure adds 17% to each. With 16 it adds 7%, for 800 more heartbeat datagrams a second.

@@ -17,7 +17,7 @@ const (
 	standbyChangeUtilization = 0.06
 	// Standbys are spread in proportion to their nodes' spare capacity, within these shares of the capacity. Without the upper
 	// bound, all nodes would name the same empty one.
-	minSpareShare, maxSpareShare = 0.1, 0.5
+	minSpareShare, maxSpareShare = 0.2, 0.5
 )
 
 // assignStandby gives running the standby with the smallest share. A change costs every client a handshake,
@@ -35,7 +35,12 @@ func (a *Agent) assignStandby(running *runningRoom) {
 
 func (a *Agent) listStandbyCandidates() []*nodeEntry {
 	nodes := preferNodes(a.partners, isUnsuspected)
-	return preferNodes(nodes, a.matchHighestRank(nodes), hasSpareCapacity)
+	nodes = preferNodes(nodes, a.matchHighestRank(nodes))
+	// If most are full, the others would inherit far more than they can carry.
+	if withSpareCapacity := filterNodes(nodes, hasSpareCapacity); 2*len(withSpareCapacity) >= len(nodes) {
+		return withSpareCapacity
+	}
+	return nodes
 }
 
 // spreadStandby changes the standby of running if the room is large and shares it with too much other load.

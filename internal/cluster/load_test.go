@@ -112,7 +112,7 @@ func TestNearlyFullPartnerGetsFewerStandbys(t *testing.T) {
 	f.putNode(store.NodeRecord{Node: peerA, Load: capacity * 9 / 10})
 	f.putNode(store.NodeRecord{Node: peerB, Load: capacity / 2})
 	counts := f.countStandbys(f.createRooms(make([]int, 60)...))
-	require.InDelta(t, 10, counts[peerA.URL], 1)
+	require.InDelta(t, 17, counts[peerA.URL], 1)
 }
 
 func TestNodeThatShedsHandsOverEvenPinnedRooms(t *testing.T) {
@@ -185,4 +185,18 @@ func TestNewRoomDoesNotCompeteWithWaitingJoins(t *testing.T) {
 	u.requireError(u.sendJoin("pinned", localNode.Name), protocol.CodeNoCapacity)
 	u.sampleFor(1500 * time.Millisecond)
 	require.Nil(t, u.getLastMessage(u.sendJoin("pinned", localNode.Name)).Error)
+}
+
+func TestOnlyPartnerWithSpareCapacityDoesNotGetAllStandbys(t *testing.T) {
+	f := newFixture(t, peerA, peerB, peerC)
+	f.putNode(store.NodeRecord{Node: peerA, Load: capacity})
+	f.putNode(store.NodeRecord{Node: peerB, Load: capacity})
+	for index := range 90 {
+		f.sendJoin(fmt.Sprint("room-", index), localNode.Name)
+	}
+	var ids []cluster.RoomID
+	for _, claimed := range filterEffects[cluster.RoomClaimed](f) {
+		ids = append(ids, claimed.Room)
+	}
+	require.InDelta(t, 50, f.countStandbys(ids)[peerC.URL], 1)
 }

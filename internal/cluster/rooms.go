@@ -23,7 +23,7 @@ type runningRoom struct {
 	status     replica.Status
 	// claimDeadline is when the last request to claim the room counts as failed, or 0.
 	claimDeadline time.Duration
-	// Rebalancing skips a room before movableAt, or if a join's token has pinned it to this node.
+	// Rebalancing skips a room before movableAt, which follows a failed attempt, or if a join's token has pinned it to this node.
 	movableAt    time.Duration
 	pinned       bool
 	confirmation confirmation
@@ -66,17 +66,17 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	if a.directory.getOwner(name).Epoch != running.id.Epoch {
 		return
 	}
-	if running.reason != store.ClaimCreate {
-		running.movableAt = a.uptime + roomMoveInterval
-	}
 	// The previous owner tells its clients as soon as it knows, and may lack the store.
 	if previous.Epoch != 0 && previous.Owner != a.self && running.reason != store.ClaimCrash {
 		a.getExchangeTarget(previous.Owner).rooms[name] = true
 	}
 	local := a.getReplica(name)
 	local.makeCurrent(running.id.Epoch)
-	if previous.Owner != a.self {
-		local.settlesAt = running.movableAt
+	switch {
+	case previous.Owner == a.self:
+		running.movableAt = a.uptime + roomMoveInterval
+	case running.reason != store.ClaimCreate:
+		local.settlesAt = a.uptime + roomMoveInterval
 	}
 	if running.isMeasured = local.fedLoad > 0 && a.meter.HasSample(); running.isMeasured {
 		a.setRoomLoad(running, local.fedLoad)

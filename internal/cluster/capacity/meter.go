@@ -22,10 +22,10 @@ const (
 	// one. A node that is late for another reason than its load would otherwise refuse rooms while it is nearly empty.
 	minCapacityShare = 0.25
 
-	// Shedding that has lasted for minSheddingDuration shows the node's capacity. That holds for learnedDuration after the
-	// shedding, and then doubles in every learnedDuration. The engine sheds for up to 2.5 s to test whether loss is its own.
+	// A link that the engine has confirmed as full shows the node's capacity, and so does other shedding that outlasts a burst by
+	// minSheddingDuration. That holds for learnedDuration after the shedding, and then doubles in every learnedDuration.
 	minSheddingDuration = 3500 * time.Millisecond
-	learnedDuration     = time.Minute
+	learnedDuration     = 30 * time.Second
 
 	// fullPacketBits and minPacketLoad describe the cheapest traffic, which bounds the load that a link can carry.
 	fullPacketBits = 8 * 1200
@@ -51,7 +51,7 @@ type NodeSample struct {
 	Cores float64
 	// IsShedding tells that the media engine withholds packets for lack of CPU time or of link capacity.
 	IsShedding bool
-	// DeliveredPacketRate is the number of packets a second that reach the subscribers while the link is full, or 0.
+	// DeliveredPacketRate is the number of packets a second that reach the subscribers while the link is confirmed as full, or 0.
 	DeliveredPacketRate float64
 }
 
@@ -144,6 +144,12 @@ func (m *Meter) learnFromShedding(sample NodeSample, traffic rates, elapsed time
 	m.learnedAge += elapsed
 	if m.sheddingDuration += elapsed; !sample.IsShedding {
 		m.sheddingDuration = 0
+	} else if sample.DeliveredPacketRate > 0 {
+		m.sheddingDuration = max(m.sheddingDuration, minSheddingDuration)
+	}
+	if m.learnedLoad > 0 && !sample.IsShedding && traffic.shedPackets == 0 {
+		// The node carries load, so its limit was higher than it seemed, or has risen.
+		m.learnedLoad = max(m.learnedLoad, load/usableShare)
 	}
 	if m.sheddingDuration < minSheddingDuration || traffic.packetsOut == 0 {
 		return

@@ -91,19 +91,15 @@ func TestSheddingShowsTheCapacityForAWhile(t *testing.T) {
 	n := newNode(capacity.Limits{})
 	n.load, n.packetsOut, n.shedPackets = 16_000, 160_000, 40_000
 	n.sample.IsShedding, n.sample.DeliveredPacketRate = true, 150_000
-	n.advanceTime(3 * time.Second)
-	require.EqualValues(t, maxCapacity, n.GetCapacity())
-	require.Zero(t, n.GetExcessLoad(n.load))
-
 	const expected = 0.9 * 16_000 * 150_000 / 200_000
 	n.advanceTime(capacity.SampleInterval)
 	require.InEpsilon(t, expected, n.GetCapacity(), 0.01)
 	require.InEpsilon(t, 16_000-expected, n.GetExcessLoad(n.load), 0.01)
 
-	n.load, n.shedPackets, n.sample.IsShedding = 10_000, 0, false
-	n.advanceTime(time.Minute)
+	n.load, n.shedPackets, n.sample.IsShedding = 9000, 0, false
+	n.advanceTime(30 * time.Second)
 	require.InEpsilon(t, expected, n.GetCapacity(), 0.01)
-	n.advanceTime(90 * time.Second)
+	n.advanceTime(40 * time.Second)
 	require.EqualValues(t, maxCapacity, n.GetCapacity())
 }
 
@@ -126,7 +122,10 @@ func TestJoinsSlowDownAsTheLinkFills(t *testing.T) {
 func TestSheddingForCPUTimeSavesOnlyTheCostOfSending(t *testing.T) {
 	n := newNode(capacity.Limits{})
 	n.load, n.packetsOut, n.shedPackets, n.bytesOut, n.sample.IsShedding = 16_000, 100_000, 200_000, 0, true
-	n.advanceTime(4 * time.Second)
+	n.advanceTime(3 * time.Second)
+	require.EqualValues(t, maxCapacity, n.GetCapacity())
+	require.Zero(t, n.GetExcessLoad(n.load))
+	n.advanceTime(time.Second)
 	const expected = 0.9 * (16_000 - 1.1*capacity.LoadPerCore)
 	require.InEpsilon(t, expected, n.GetCapacity(), 0.01)
 
@@ -169,4 +168,17 @@ func TestRoomsThatLeaveAFullLinkDoNotLowerItsCapacity(t *testing.T) {
 	n.advanceTime(3 * time.Second)
 	require.Equal(t, learned, n.GetCapacity())
 	require.Zero(t, n.GetExcessLoad(n.load))
+}
+
+func TestLoadThatTheNodeCarriesDisprovesALearnedCapacity(t *testing.T) {
+	n := newNode(capacity.Limits{})
+	n.packetsOut, n.shedPackets, n.sample.IsShedding, n.sample.DeliveredPacketRate = 50_000, 50_000, true, 50_000
+	n.advanceTime(time.Second)
+	require.True(t, n.IsSaturated(n.load))
+
+	n.packetsOut, n.shedPackets, n.sample.IsShedding = 100_000, 0, false
+	n.advanceTime(capacity.SampleInterval)
+	require.False(t, n.IsSaturated(n.load))
+	require.Zero(t, n.GetExcessLoad(n.load))
+	require.Greater(t, n.GetJoinLimit(n.load).Rate, 20.0)
 }

@@ -133,3 +133,18 @@ func TestTakeoverFromARunningOwnerNeedsABetterNode(t *testing.T) {
 		require.Equal(t, test.expected, planner.New().TryTakeover(0, takeover), name)
 	}
 }
+
+func TestInheritedRoomsFillAnEmptyNodeOnlyIfTheOthersArePinned(t *testing.T) {
+	for _, isPinned := range []bool{false, true} {
+		snapshot := buildSnapshot(0, slices.Repeat([]int64{100}, 90), buildNode("returned", 0))
+		for index := range snapshot.Rooms {
+			snapshot.Rooms[index].HasMoved, snapshot.Rooms[index].PrefersToStay = index < 30, index >= 30 && isPinned
+		}
+		moves := planOnce(snapshot)
+		require.NotEmpty(t, moves)
+		for _, move := range moves {
+			index := slices.IndexFunc(snapshot.Rooms, func(room planner.Room) bool { return room.Name == move.Room })
+			require.Equal(t, isPinned, snapshot.Rooms[index].HasMoved)
+		}
+	}
+}

@@ -29,8 +29,16 @@ func (p *plan) rebalanceRooms(round int64) {
 	fits := func(room Room) bool {
 		return float64(room.Load) <= maxOvershoot*computeEqualizingLoad(p.Self, *target) && target.canTake(room.Load)
 	}
+	// A node whose own rooms are pinned can fill a node that has returned only with the rooms that it has inherited.
+	var stayingLoad int64
+	for _, room := range p.Rooms {
+		if room.PrefersToStay && !room.HasMoved {
+			stayingLoad += room.Load
+		}
+	}
+	mayMoveAgain := 2*stayingLoad > p.Self.Load && target.getUtilization() < lowUtilizationRatio*meanUtilization
 	rooms := slices.DeleteFunc(p.Rooms, func(room Room) bool {
-		return room.Load == 0 || room.HasMoved || room.WasTried || room.PrefersToStay || !fits(room)
+		return room.Load == 0 || room.HasMoved && !mayMoveAgain || room.WasTried || room.PrefersToStay || !fits(room)
 	})
 	var movableLoad int64
 	for _, room := range rooms {
