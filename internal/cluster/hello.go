@@ -113,7 +113,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 func (a *Agent) admitJoin(running *runningRoom, held *heldHello) (done bool) {
 	isReserved := !held.admissionTime.IsZero()
 	if !isReserved {
-		held.admissionTime, isReserved = a.joins.ReserveJoin(a.now)
+		held.admissionTime, isReserved = a.joins.ReserveJoin(a.now, capacity.Joiner{Room: running.id.Name, Identity: held.Claims.Identity})
 	}
 	switch {
 	case !isReserved:

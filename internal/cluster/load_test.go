@@ -153,7 +153,7 @@ func TestSaturatedNodeAdmitsResumesAtOnceJoinsAtAPaceAndNoNewRoom(t *testing.T) 
 
 	u.effects = nil
 	for range 10 + 3*16 + 1 {
-		u.sendJoin(roomName, "")
+		u.sendJoinAs(fmt.Sprint("user-", u.lastConnectionID))
 	}
 	u.requireError(u.lastConnectionID, protocol.CodeNoCapacity)
 	require.Equal(t, 10, countAttached())
@@ -180,7 +180,7 @@ func TestNewRoomDoesNotCompeteWithWaitingJoins(t *testing.T) {
 	u.usedCores = 15
 	u.sampleFor(time.Second)
 	for range 100 + 2*50 {
-		u.sendJoin(roomName, "")
+		u.sendJoinAs(fmt.Sprint("user-", u.lastConnectionID))
 	}
 	u.requireError(u.sendJoin("pinned", localNode.Name), protocol.CodeNoCapacity)
 	u.sampleFor(1500 * time.Millisecond)
@@ -199,4 +199,22 @@ func TestOnlyPartnerWithSpareCapacityDoesNotGetAllStandbys(t *testing.T) {
 		ids = append(ids, claimed.Room)
 	}
 	require.InDelta(t, 50, f.countStandbys(ids)[peerC.URL], 1)
+}
+
+func (f *fixture) sendJoinAs(identity string) replica.ConnectionID {
+	return f.sendHello(protocol.Hello{Join: &protocol.Join{}}, auth.Claims{Room: roomName, Identity: identity})
+}
+
+func TestRepeatedJoinsOfOneParticipantDelayNoOther(t *testing.T) {
+	u := newUsageSampler(newFixture(t))
+	u.sendJoin(roomName, localNode.Name)
+	u.loads[roomName], u.usedCores = 10_000, 15
+	u.sampleFor(3 * time.Second)
+	for range 200 {
+		u.sendJoinAs("repeating")
+	}
+	id := u.sendJoinAs("other")
+	u.advanceTime(150 * time.Millisecond)
+	attached := filterRoomInputs[replica.Attach](u.fixture)
+	require.Equal(t, id, attached[len(attached)-1].Connection)
 }

@@ -1,6 +1,7 @@
 package capacity
 
 import (
+	"maps"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,23 +28,38 @@ type JoinLimit struct {
 }
 
 // JoinPacer admits joins in order, at the rate that the node's spare CPU time allows.
-type JoinPacer struct{ limiter *rate.Limiter }
+type JoinPacer struct {
+	limiter *rate.Limiter
+	// waiting has the admission times that were in the future at their reservation.
+	waiting map[Joiner]time.Time
+}
+
+// Joiner is a participant of a room.
+type Joiner struct{ Room, Identity string }
 
 // NewJoinPacer returns a JoinPacer that delays nothing before the first SetLimit.
 func NewJoinPacer() JoinPacer {
-	return JoinPacer{rate.NewLimiter(rate.Inf, maxJoinBurst)}
+	return JoinPacer{rate.NewLimiter(rate.Inf, maxJoinBurst), map[Joiner]time.Time{}}
 }
 
 // SetLimit takes the result of Meter.GetJoinLimit.
 func (p JoinPacer) SetLimit(now time.Time, limit JoinLimit) {
 	p.limiter.SetLimitAt(now, rate.Limit(limit.Rate))
 	p.limiter.SetBurstAt(now, limit.Burst)
+	maps.DeleteFunc(p.waiting, func(_ Joiner, admissionTime time.Time) bool { return !admissionTime.After(now) })
 }
 
 // ReserveJoin returns the time at which a join that has arrived now may proceed. It fails if that is over MaxJoinDelay away.
-func (p JoinPacer) ReserveJoin(now time.Time) (admissionTime time.Time, isReserved bool) {
+// The waiting joins of one joiner share a token, so that it cannot fill the queue. The room limits their rate.
+func (p JoinPacer) ReserveJoin(now time.Time, joiner Joiner) (admissionTime time.Time, isReserved bool) {
+	if admissionTime = p.waiting[joiner]; admissionTime.After(now) {
+		return admissionTime, true
+	}
 	reservation := p.limiter.ReserveN(now, 1)
 	if delay := reservation.DelayFrom(now); delay <= MaxJoinDelay {
+		if delay > 0 {
+			p.waiting[joiner] = now.Add(delay)
+		}
 		return now.Add(delay), true
 	}
 	reservation.CancelAt(now)
