@@ -36,7 +36,8 @@ All are from a shared machine, with `rsfu load run` or `overloadsim`.
 | `starved-clients` | 12 moves before, and none after |
 | `relayed-clients`, 60 ms RTT | No move. Audio returns after 570 ms (p50), because the standby hedges it, and all media after 1.4 s. About 700 ms of that is the owner's decision, and the rest is round trips: a new WebSocket, and a new transport |
 | Chromium on loopback | A gap of 0.9 s in its video. 4 s if only its media is blocked |
-| The model's `relayed-clients`: 30 nodes, 1,290 clients relayed at once | No move, and 1.1 s without media for each. About 9 cores in all, at an assumed 15 µs for each packet at each end. That cost is not measured |
+| The model's `relayed-clients`: 30 nodes, 1,290 clients relayed at once | No move, and 1.1 s without media for each. About 9 cores in all, at an assumed 15 µs for each packet at each end. |
+| 18 of 60 clients relayed for 20 s, two runs each way | The nodes' CPU time rose from 7.8 to 16 s: about 45 µs more for each relayed packet at both ends together, beyond the 14 of a direct one. The model's figure should thus be 14 cores |
 | The model's `relayed-zone` | 100 planned moves |
 
 ## What was wrong at first
