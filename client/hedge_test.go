@@ -102,3 +102,24 @@ func TestResubscribedAudioStartsAtTheOwnersFirstPacket(t *testing.T) {
 		require.Equal(t, []uint32{10, 11, 30, 31, 200}, delivered)
 	})
 }
+
+func TestShedAudioLeavesNoGapInTheSequenceNumbers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var sequenceNumbers []uint16
+		s := &Session{config: Config{OnPacket: func(packet Packet) { sequenceNumbers = append(sequenceNumbers, packet.RTP.SequenceNumber) }}}
+		s.route.Store(&route{})
+		s.remoteTracks.addStreams([]table.Stream{{TrackID: "track"}})
+		receivePacket := func(number uint32) {
+			packet := &rtp.Packet{Header: rtp.Header{Timestamp: 960 * number}}
+			require.NoError(t, packet.SetExtension(packetIDExtension, binary.BigEndian.AppendUint32(nil, uint32(rtpstream.NewPacketID(uint64(number))))))
+			s.acceptPacket(1, Packet{TrackID: "track", RTP: packet})
+		}
+		receivePacket(0)
+		s.remoteTracks.recordPauses([]string{"track"})
+		receivePacket(1) // The announcement has overtaken it.
+		s.remoteTracks.recordPauses(nil)
+		receivePacket(100)
+		receivePacket(102)
+		require.Equal(t, []uint16{0, 1, 2, 4}, sequenceNumbers)
+	})
+}

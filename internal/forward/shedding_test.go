@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/rtc/overload"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 // overloadedRoom is a steppedRoom whose node's controller runs on the virtual clock.
@@ -142,4 +144,70 @@ func TestIdleDispatcherHasSpareTime(t *testing.T) {
 		engine.pollOverload(now, engine.dispatcher.getReadInterval(now))
 	}
 	require.GreaterOrEqual(t, engine.overload.spareTime, readCount*idleReadInterval)
+}
+
+func TestSmallLinkShedsTheQuietestMicrophones(t *testing.T) {
+	const participantCount, subscriberID = 8, 7
+	room := newOverloadedRoom(t, participantCount, participantCount)
+	client, subscriber := room.participants[subscriberID], room.router.peers[peerKey{transportID: subscriberID}]
+	var arrivedAt time.Time
+	runOnLink := func(duration time.Duration, bitrate float64) {
+		for range duration / frameInterval * participantCount {
+			room.forwardFrames(1)
+			room.readDatagrams(client, func(data []byte) {
+				if room.now.After(arrivedAt) {
+					arrivedAt = room.now
+				}
+				arrivedAt = arrivedAt.Add(time.Duration(float64(8*len(data)) / bitrate * float64(time.Second)))
+				if _, err := client.header.Unmarshal(data); err == nil && transport.Classify(data) == transport.SRTP {
+					client.recorder.RecordArrival(arrivedAt, binary.BigEndian.Uint16(client.header.GetExtension(transportSequenceID)))
+				}
+			})
+			if client.recorder.IsFeedbackDue() {
+				previousLimit := subscriber.session.Estimator.Limit()
+				subscriber.session.Estimator.ReceiveFeedback(room.now, client.recorder.AppendFeedback(nil, 0, 0))
+				subscriber.applyLimit(previousLimit)
+			}
+		}
+	}
+	room.drainSockets()
+	runOnLink(2*time.Second, 20e6)
+	require.Empty(t, room.pausedTrackIDs[subscriberID])
+	runOnLink(5*time.Second, 800e3) // A microphone of this room has 165 kbit/s.
+	require.Len(t, room.pausedTrackIDs[subscriberID], 3)
+	require.Len(t, room.pausedTrackIDs, 1, "the other subscribers lose nothing")
+	runOnLink(5*time.Second, 20e6)
+	require.Empty(t, room.pausedTrackIDs[subscriberID])
+}
+
+func TestProbeOfTheNodesLinkPadsInProportionToWithheldMedia(t *testing.T) {
+	room := newSteppedRoom(t, 2)
+	room.connectPeers()
+	room.router.nextMaintenanceAt = room.now.Add(time.Hour)
+	room.router.shedding.directive.PaddingShares = overload.Traffic{Audio: 0.1, Video: 2}
+	const withheldBitrate = 1e6
+	room.router.peers[peerKey{transportID: 1}].shedding.withheldBitrate = withheldBitrate
+	room.drainSockets()
+	var paddingBits [2]int
+	for range 2 * time.Second / frameInterval {
+		room.forwardFrames(1)
+		for index, client := range room.participants {
+			room.readDatagrams(client, func(data []byte) {
+				if transport.Classify(data) == transport.STUN {
+					paddingBits[index] += 8 * len(data)
+				}
+			})
+		}
+	}
+	require.Zero(t, paddingBits[0])
+	require.InEpsilon(t, 2.1*withheldBitrate, paddingBits[1], 0.1)
+}
+
+func TestOverflowingLinkGetsNoRepairOfVideo(t *testing.T) {
+	for isSuspended, expectedCount := range map[bool]int{false: 1, true: 0} {
+		room, d := startCachedStream(t)
+		room.router.shedding.directive.SuspendsVideoRepairs = isSuspended
+		d.retransmitPacket(0, false)
+		require.EqualValues(t, expectedCount, room.engine.Stats().Retransmissions)
+	}
 }
