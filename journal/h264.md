@@ -48,5 +48,7 @@ An H.264 payload has no temporal layer, so a limited subscriber steps between sp
 At 5% loss and 80 ms RTT, on either the uplink or the downlink, a Chromium camera needed no keyframe with either codec. H.264 played 30 frames/s and was frozen 0 to 2% of the time, and VP8 25 and 0 to 3.5%
 (`npm run benchmark:loss -- camera-downlink --h264`, runs of 15 s on a busy machine).
 
+A run of twelve files of the browser suite with H.264 as every camera's codec found one fault: the standby link got no start bitrate, because only VP8's parameters carried it. A phone would have restarted at 300 kbit/s after each move.
+
 ## VP9 and AV1
 Not added. VP9 has picture ids and references that a layer switch must rewrite, and AV1 needs the dependency descriptor for frame boundaries and temporal layers. Each would also be another reason for a fallback.

@@ -19,7 +19,11 @@ export function adjustStartBitrate(startKbps: number, estimateKbps: number): num
 /** Sets the start bitrate in a node's SDP. All video sections get it, because bundled ones must agree on a payload type. */
 export function insertStartBitrate(sdp: string, startKbps: number): string {
   if (startKbps === DEFAULT_START_KBPS) return sdp;
-  return sdp.replace(/^a=rtpmap:(\d+) VP8\/90000\r\n/gm, `$&a=fmtp:$1 x-google-start-bitrate=${startKbps}\r\n`);
+  const parameter = `x-google-start-bitrate=${startKbps}`;
+  // A node writes no parameters for VP8, and a profile for H.264.
+  return sdp
+    .replace(/^a=rtpmap:(\d+) VP8\/90000\r\n/gm, `$&a=fmtp:$1 ${parameter}\r\n`)
+    .replace(/^a=fmtp:\d+ .*\bprofile-level-id=.*/gm, `$&;${parameter}`);
 }
 
 /** Returns the estimate of the selected candidate pair, which not every browser reports. */

@@ -17,3 +17,9 @@ test("every video section gets the start bitrate", () => {
   const expectedVideo = `${video}a=fmtp:96 x-google-start-bitrate=900\r\n`;
   assert.equal(insertStartBitrate(video + audio + video, 900), expectedVideo + audio + expectedVideo);
 });
+
+test("an H.264 section gets the start bitrate among its own parameters", () => {
+  const formats = "a=rtpmap:108 H264/90000\r\na=fmtp:108 packetization-mode=1;profile-level-id=42e01f";
+  const rtx = "\r\na=fmtp:109 apt=108\r\n";
+  assert.equal(insertStartBitrate(formats + rtx, 1500), `${formats};x-google-start-bitrate=1500${rtx}`);
+});

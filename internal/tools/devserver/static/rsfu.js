@@ -621,8 +621,9 @@ function adjustStartBitrate(startKbps, estimateKbps) {
 }
 function insertStartBitrate(sdp, startKbps) {
   if (startKbps === DEFAULT_START_KBPS) return sdp;
-  return sdp.replace(/^a=rtpmap:(\d+) VP8\/90000\r\n/gm, `$&a=fmtp:$1 x-google-start-bitrate=${startKbps}\r
-`);
+  const parameter = `x-google-start-bitrate=${startKbps}`;
+  return sdp.replace(/^a=rtpmap:(\d+) VP8\/90000\r\n/gm, `$&a=fmtp:$1 ${parameter}\r
+`).replace(/^a=fmtp:\d+ .*\bprofile-level-id=.*/gm, `$&;${parameter}`);
 }
 function readEstimateKbps(report) {
   for (const { selectedCandidatePairId } of report.values()) {
