@@ -46,10 +46,11 @@ All are from a shared machine, with `rsfu load run` or `overloadsim`.
 - An owner without CPU time still hears its clients, so its rooms stayed, at 235 client-seconds without media in the model. A late reply to the probe now counts too, which leaves 37.
 - The early takeover first waited for a ping on a standby link. Those are 2 s apart, and it gained nothing with 27 clients on each standby. Their packets now count too.
 - A starved client alternates between a tunnel and the owner, and each change replaced its transport. It now keeps one whose packets reach the owner.
+- In a zone loss with 45,000 people on 60 machines, three owners with full links sent about 570 clients to relays in 45 s, over those same links. An overloaded owner now waits for 6 s.
 
 ## Left to do
 
 - 80 clients with a third of the CPU time that they need do not recover from a network switch until that ends. That was so before, with 19 moves, but more of their media continued: now their silent transports are replaced. Whether a client's packets reach its standby would tell it from a blocked path.
 - The return to the owner replaces the transport, which costs a gap. ICE could select the direct candidate on the same transport, but the Go SDK never leaves a working address.
 - A tunnel on the standby link itself would save two round trips.
-- The overload model's heartbeats never tell of a silent media port, so only the simulator drives the early takeover.
+- The overload model's heartbeats never tell of a silent media port, so only the simulator drives the early takeover. Neither drives the wait of an overloaded owner.

@@ -30,6 +30,9 @@ const (
 	// slowClientTimeout replaces sessionSilenceTimeout for a client whose message or packet has reached this node while it
 	// waited at another. It is more likely slow, or on a lossy link, than cut off.
 	slowClientTimeout = 3 * time.Second
+	// overloadDelay is the least wait and silence within slowClientTimeout of an overload. A full link loses the client's own
+	// packets, and a relay would use the same link.
+	overloadDelay = 2 * slowClientTimeout
 	// reportGap ends a client's wait. It exceeds the time in which a client replaces its Hello.
 	reportGap = 1500 * time.Millisecond
 )
@@ -44,8 +47,8 @@ type Reply struct {
 
 // Monitor is the record of one node. The zero value has heard nothing.
 type Monitor struct {
-	sessions                            map[room.SecretHash]sessionRecord
-	heardAt, handshakeLateAt, trimmedAt time.Time
+	sessions                                          map[room.SecretHash]sessionRecord
+	heardAt, handshakeLateAt, overloadedAt, trimmedAt time.Time
 }
 
 type sessionRecord struct {
@@ -85,6 +88,9 @@ func (m *Monitor) RecordLateHandshake(now time.Time) {
 	m.handshakeLateAt, m.heardAt = now, now
 }
 
+// RecordOverload notes that the node withholds media for lack of CPU time or bandwidth.
+func (m *Monitor) RecordOverload(now time.Time) { m.overloadedAt = now }
+
 // AnswerProbe takes the sessions that wait at the probe's sender.
 func (m *Monitor) AnswerProbe(now time.Time, waiting []room.SecretHash) Reply {
 	m.trimSessions(now)
@@ -95,7 +101,9 @@ func (m *Monitor) AnswerProbe(now time.Time, waiting []room.SecretHash) Reply {
 			record.waitingSince = now
 		}
 		record.reportedAt = now
-		if m.sessions[hash] = record; record.needsRelay(now, reply.NodeSilence) && now.Sub(m.handshakeLateAt) >= dialDelay {
+		isPostponed := now.Sub(m.handshakeLateAt) < dialDelay ||
+			now.Sub(m.overloadedAt) < slowClientTimeout && min(now.Sub(record.heardAt), now.Sub(record.waitingSince)) < overloadDelay
+		if m.sessions[hash] = record; record.needsRelay(now, reply.NodeSilence) && !isPostponed {
 			reply.Unheard = append(reply.Unheard, hash)
 		}
 	}

@@ -21,9 +21,9 @@ func TestTimeUntilAWaitingClientNeedsARelay(t *testing.T) {
 	const ms = time.Millisecond
 	// The times count from the first report.
 	for name, test := range map[string]struct {
-		heardUntil, lateUntil    time.Duration
-		isNodeSilent, sendsMedia bool
-		expected                 time.Duration
+		heardUntil, lateUntil                  time.Duration
+		isNodeSilent, sendsMedia, isOverloaded bool
+		expected                               time.Duration
 	}{
 		"path broke":                 {heardUntil: -500 * ms, expected: 200 * ms},
 		"path broke after a ping":    {heardUntil: -100 * ms, expected: 500 * ms},
@@ -32,6 +32,7 @@ func TestTimeUntilAWaitingClientNeedsARelay(t *testing.T) {
 		"slow client":                {heardUntil: 100 * ms, expected: 3100 * ms},
 		"media still arrives":        {heardUntil: -time.Second, sendsMedia: true, expected: 2 * time.Second},
 		"late handshakes":            {heardUntil: -500 * ms, lateUntil: 3 * time.Second, expected: 5 * time.Second},
+		"overloaded owner":           {heardUntil: -500 * ms, isOverloaded: true, expected: 6 * time.Second},
 		"client still pings":         {heardUntil: time.Hour, expected: never},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -44,6 +45,9 @@ func TestTimeUntilAWaitingClientNeedsARelay(t *testing.T) {
 				}
 				if test.lateUntil > 0 && offset <= test.lateUntil {
 					monitor.RecordLateHandshake(now)
+				}
+				if test.isOverloaded {
+					monitor.RecordOverload(now)
 				}
 				if test.sendsMedia {
 					monitor.RecordPacket(now, alice)

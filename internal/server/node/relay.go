@@ -12,6 +12,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/rtc/overload"
 	"github.com/wovenleaf/rsfu/internal/rtc/relay"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -80,8 +81,12 @@ func (d *relayDriver) recordLateHandshake() {
 }
 
 func (d *relayDriver) answerProbe(probe cluster.Probe) reachability.Reply {
+	isOverloaded := d.node.engine.GetOverload().Cause != overload.None
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	if isOverloaded {
+		d.monitor.RecordOverload(time.Now())
+	}
 	d.monitor.RecordDatagram(d.node.engine.GetLastReadTime())
 	return d.monitor.AnswerProbe(time.Now(), probe.ListSessions())
 }
