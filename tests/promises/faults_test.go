@@ -50,6 +50,9 @@ func (r *run) injectFaults(active context.Context) {
 	startSeries("store", storeFaults, 12)
 	startSeries("owners", ownerFaults, 12)
 	startSeries("replicas", replicaFaults, 8)
+	if *hasRelayFaults {
+		startSeries("relays", relayFaults, 3)
+	}
 	for index := range *nodeCount / 3 {
 		startSeries(fmt.Sprintf("nodes-%d", index), nodeFaults, 12)
 	}

@@ -39,6 +39,8 @@ type participant struct {
 	session               atomic.Pointer[client.Session]
 	// nodeIndex is the sender of the last welcome, and standbyIndex the node that it named, or -1.
 	nodeIndex, standbyIndex atomic.Int64
+	// relayIndex is the node that has tunneled the last welcome, or -1.
+	relayIndex atomic.Int64
 	// reloadRequests makes the workload join again at once.
 	reloadRequests chan struct{}
 	// lateHello is the fault, if any, that the next reload carries out.
@@ -111,6 +113,7 @@ func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
 	setStandby := func(url string) { p.standbyIndex.Store(int64(slices.Index(run.cluster.URLs(), url))) }
 	config := r.newConfig(func(welcome protocol.Welcome) {
 		p.nodeIndex.Store(int64(slices.Index(run.cluster.URLs(), welcome.Node.URL)))
+		p.relayIndex.Store(int64(slices.Index(run.cluster.URLs(), welcome.RelayURL)))
 		setStandby(cmp.Or(welcome.Link, &protocol.Link{}).URL)
 	}, setStandby)
 	config.Token, config.Dial, config.NoStandby, config.ManualSubscribe = p.token, p.link.Dial, p.index%4 == 3, p.index%6 == 5 || p.isObserver
