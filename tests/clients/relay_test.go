@@ -1,15 +1,18 @@
 package clients_test
 
 import (
+	"net/http"
 	"os"
 	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -88,4 +91,33 @@ func TestClientThatCannotReachItsOwnerIsRelayed(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestWokenRelayDeliversNoBacklogAfterAConfirmedMute(t *testing.T) {
+	c := startCluster(t)
+	tutor, student, relay := c.joinParticipant("tutor"), c.newParticipant("student"), c.Nodes[2]
+	for _, node := range c.Nodes[:2] {
+		student.getMediaGate(node).Block()
+		student.BlockSignaling(node)
+	}
+	requireMediaBothWays(tutor, student.joinRoom())
+
+	relay.Pause()
+	// The owner's audio queues for the relay, whose pause exceeds a permit.
+	time.Sleep(2500 * time.Millisecond)
+	token, err := admin.DeriveToken(c.Key)
+	require.NoError(t, err)
+	_, err = admin.SendCall[any](newContext(t), admin.Client{URL: c.Nodes[0].AdminURL, Token: token, HTTP: http.DefaultClient}, admin.Call{
+		Method: http.MethodPost, Path: []string{"rooms", roomName, "participants", "tutor", "mute"}, Body: map[string][]string{"kinds": {"audio"}},
+	})
+	require.NoError(t, err)
+	countAtMute := student.getCount(student.packetCounts, tutor.microphone.ID())
+	relay.Resume()
+
+	for range 3 {
+		student.waitForPackets(tutor.camera.ID())
+		tutor.waitForMediaFrom(student)
+	}
+	// The backlog has over 100 packets. Writes that the node had begun can complete.
+	assert.Less(t, student.getCount(student.packetCounts, tutor.microphone.ID())-countAtMute, 20, "audio packets after the mute")
 }

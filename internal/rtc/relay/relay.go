@@ -147,16 +147,20 @@ func (r *Relay[Address]) Stats() Stats {
 	return Stats{FlowCount: r.flowCount.Load(), DatagramCount: r.datagramCount.Load(), DropCount: r.group.DropCount.Load()}
 }
 
-// returnDatagrams runs until the flow's stream ends.
+// returnDatagrams runs until the flow's stream ends, or until a pause, whose backlog is discarded with the stream.
+// The client's next check then opens another flow.
 func (r *Relay[Address]) returnDatagrams(open *flow, client Client) {
+	detector := startPauseDetector()
+	defer detector.stopTimer()
 	buffer := make([]byte, udp.MaxDatagramBytes)
 	for timeout := answerTimeout; open.stream.SetReadDeadline(time.Now().Add(timeout)) == nil; timeout = idleTimeout {
 		byteCount, err := open.stream.Read(buffer)
-		if err != nil || byteCount == 0 {
+		now := time.Now()
+		if err != nil || byteCount == 0 || detector.hasPaused(now) {
 			return
 		}
 		open.isAnswered.Store(true)
-		if datagram, class := buffer[:byteCount], classifyDatagram(buffer[:byteCount]); r.chargeDatagram(time.Now(), class, datagram) {
+		if datagram, class := buffer[:byteCount], classifyDatagram(buffer[:byteCount]); r.chargeDatagram(now, class, datagram) {
 			client.SendDatagram(class, datagram)
 		}
 	}
