@@ -1,4 +1,6 @@
-# A client without media tries one node at a time (open)
+# A client without media tries one node at a time
+
+**Since then** the [relay](relay.md) now offers eight nodes at once.
 
 **Recorded with** the [candidate fix](bug-relocation-releases-standby.md), which the independent tester of the relocation fixes prompted.
 

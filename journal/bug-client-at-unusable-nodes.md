@@ -1,4 +1,6 @@
-# A client that reaches only nodes that cannot take its room has no media (open)
+# A client that reaches only nodes that cannot take its room has no media
+
+**Since then** the [relay](relay.md) now serves such a client.
 
 **Recorded with** the [fixes for standbys in a store outage](bug-standby-in-store-outage.md), which the independent tester of the core prompted.
 

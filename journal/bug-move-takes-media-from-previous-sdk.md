@@ -1,4 +1,6 @@
-# A relocation does not verify media with the previous release (open)
+# A relocation does not verify media with the previous release
+
+**Since then** the [relay](relay.md) has replaced that move.
 
 **Found by** the independent tester of the [relocation fixes](bug-relocation-releases-standby.md).
 

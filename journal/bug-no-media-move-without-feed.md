@@ -1,4 +1,6 @@
-# A room does not move for media while its owner can feed no node (open)
+# A room does not move for media while its owner can feed no node
+
+**Since then** the [relay](relay.md) now serves such a client if any node can call the owner.
 
 **Found by** the independent tester of the recorded histories. [The same limit](bug-move-takes-media-from-previous-sdk.md) was known for an owner that is the only upgraded node.
 

@@ -1,4 +1,6 @@
-# A standby that no client's media reaches takes a crashed owner's room (open)
+# A standby that no client's media reaches takes a crashed owner's room
+
+**Since then** the [relay](relay.md) has replaced the second move. Media still returns only after about 5 s.
 
 **Recorded with** the [candidate fix](bug-relocation-releases-standby.md), which the independent tester of the relocation fixes prompted.
 

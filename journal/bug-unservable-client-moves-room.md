@@ -1,4 +1,6 @@
-# A client that no node can serve keeps moving its room (open)
+# A client that no node can serve keeps moving its room
+
+**Since then** the [relay](relay.md) has replaced those moves.
 
 **Found by** a rerun of the case of the [move loop](bug-move-loop.md), which once counted four moves instead of three. Two more runs counted three.
 

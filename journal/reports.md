@@ -16,16 +16,16 @@ Only the last one was built.
 | A flag in the record, on which all owners suspend expiry | With a time limit, a client that waits longer expires. Without one, a single blocked page or a resume with an invented secret stops every expiry in the cluster |
 | A Bloom filter of the sessions in the record | It has a fixed size, but every node still gets it, and each false positive restarts a resume window |
 | At most 64 sessions in the record, in turn | No change of the store. It sends 28 MB/s at 60 nodes in the worst case, and passes only 1,900 sessions in one window |
-| Calls through relays alone | An owner that reaches only the store gets no report |
+| Calls through intermediaries alone | An owner that reaches only the store gets no report |
 | A key for each room, which the expiry's transaction compares | One write for each room, and a key that somebody must delete when the room ends |
-| **A key for each pair of sender and owner, and calls through two relays** | Chosen |
+| **A key for each pair of sender and owner, and calls through two intermediaries** | Chosen |
 
 The owner reads its keys twice a second, and deletes those that it has read. A new report replaces the sender's unread one, so nothing queues. The keys of a node are deleted with its record.
 Polling costs 120 empty reads a second at 60 nodes, beside 600 renewals. A second watch would cost nothing while idle, but it would need its own test for lag. A read that has not succeeded for 2 s is that test here.
 
-A node without the store does not know which peer has a path, so it takes them in turn, and all within half a resume window. A relay merges reports into its own table and sends each owner only its rooms.
-Replies from relays would find the one useful relay no sooner. Votes do: each says whether its node has the store, and the last such node is one of the relays. The turns remain, because a quorum need not include it.
-**The cost:** a client that returns in the last seconds of its window, to a node with neither the store nor a path to the owner, can now expire if none of that node's voters has the store and the first few relays have no path. The broadcast reached all of them at once.
+A node without the store does not know which peer has a path, so it takes them in turn, and all within half a resume window. An intermediary merges reports into its own table and sends each owner only its rooms.
+Replies from intermediaries would find the one useful intermediary no sooner. Votes do: each says whether its node has the store, and the last such node is one of the intermediaries. The turns remain, because a quorum need not include it.
+**The cost:** a client that returns in the last seconds of its window, to a node with neither the store nor a path to the owner, can now expire if none of that node's voters has the store and the first few intermediaries have no path. The broadcast reached all of them at once.
 
 That weakened a promise, so such a node now first sends every node a notice, which names only the silent owners. The owner then defers every expiry for as long as the turns take. Absence still counts meanwhile: pausing it made `left` 18 s late in the simulator.
 This is the flag of the first option, but addressed and bounded: it needs a node without the store that cannot call that owner, and a session that has just begun to wait.

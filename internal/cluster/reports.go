@@ -12,17 +12,17 @@ import (
 )
 
 // A report of waiting sessions goes only to their owner, so its cost does not grow with the cluster. A node that has the
-// store writes it under a key that only the owner reads. Any other node calls the owner, and a few relays that do the same for it.
+// store writes it under a key that only the owner reads. Any other node calls the owner, and a few intermediaries that do the same for it.
 const (
 	reportInterval = 500 * time.Millisecond
 	// maxDirectoryAge is the age of the directory up to which this node relies on it to name a room's owner.
 	maxDirectoryAge = 600 * time.Millisecond
 	// maxReportLag is the time without a read of the reports, or the lag of the watch, from which no session expires.
 	maxReportLag = 2 * time.Second
-	// minRelayCount is the number of relays of one report, unless more are needed to try every node in half a resume window.
-	minRelayCount = 2
-	// knownRelayLifetime covers the time between two votes of one node.
-	knownRelayLifetime = permit.Duration
+	// minIntermediaryCount is the number of intermediaries of one report, unless more are needed to try every node in half a resume window.
+	minIntermediaryCount = 2
+	// knownIntermediaryLifetime covers the time between two votes of one node.
+	knownIntermediaryLifetime = permit.Duration
 )
 
 // WaitingReport is the Input with which a peer reports sessions outside a Probe.
@@ -86,11 +86,11 @@ type reportState struct {
 	readAt time.Duration
 	// handshakesLateUntil follows the last LateHandshake by lateHandshakeHold.
 	handshakesLateUntil time.Duration
-	// relayIndex is the position of the next relay in this node's order of its peers.
-	relayIndex int
-	// knownRelay is the last peer that has said that it has the store. It is the first relay until knownRelayUntil.
-	knownRelay      store.Node
-	knownRelayUntil time.Duration
+	// intermediaryIndex is the position of the next intermediary in this node's order of its peers.
+	intermediaryIndex int
+	// knownIntermediary is the last peer that has said that it has the store. It is the first intermediary until knownIntermediaryUntil.
+	knownIntermediary      store.Node
+	knownIntermediaryUntil time.Duration
 	// published has the decoded store.NodeRecord.WaitingSessions of each node, and encoded is that of this one.
 	published map[string][]WaitingRoom
 	encoded   string
@@ -114,22 +114,22 @@ func (r *reportState) publishRooms(rooms []WaitingRoom) {
 
 func (r *reportState) recordExchange(now time.Duration, result ExchangeResult) {
 	if result.Outcome == ProbeAlive && result.Reply.HasStore {
-		r.knownRelay, r.knownRelayUntil = result.Request.Target, now+knownRelayLifetime
+		r.knownIntermediary, r.knownIntermediaryUntil = result.Request.Target, now+knownIntermediaryLifetime
 	}
 }
 
-// selectRelays returns the next few of peers, in turn. A peer that is known to have the store replaces one of them.
-func (r *reportState) selectRelays(now time.Duration, peers []*nodeEntry, resumeWindow time.Duration) (relays []store.Node) {
-	if now < r.knownRelayUntil {
-		relays = append(relays, r.knownRelay)
+// selectIntermediaries returns the next few of peers, in turn. A peer that is known to have the store replaces one of them.
+func (r *reportState) selectIntermediaries(now time.Duration, peers []*nodeEntry, resumeWindow time.Duration) (intermediaries []store.Node) {
+	if now < r.knownIntermediaryUntil {
+		intermediaries = append(intermediaries, r.knownIntermediary)
 	}
 	roundCount := max(int(resumeWindow/2/reportInterval), 1)
-	for range min(max(minRelayCount, (len(peers)+roundCount-1)/roundCount)-len(relays), len(peers)) {
-		if r.relayIndex = (r.relayIndex + 1) % len(peers); !slices.Contains(relays, peers[r.relayIndex].Node) {
-			relays = append(relays, peers[r.relayIndex].Node)
+	for range min(max(minIntermediaryCount, (len(peers)+roundCount-1)/roundCount)-len(intermediaries), len(peers)) {
+		if r.intermediaryIndex = (r.intermediaryIndex + 1) % len(peers); !slices.Contains(intermediaries, peers[r.intermediaryIndex].Node) {
+			intermediaries = append(intermediaries, peers[r.intermediaryIndex].Node)
 		}
 	}
-	return relays
+	return intermediaries
 }
 
 func (PutReportsResult) applyTo(a *Agent) { a.reports.write.finish() }
@@ -228,7 +228,7 @@ func (d *directory) groupByOwner(rooms []WaitingRoom) map[string][]WaitingRoom {
 	return reports
 }
 
-// sendReports calls each owner with its part of reports, and the next relays with localRooms.
+// sendReports calls each owner with its part of reports, and the next intermediaries with localRooms.
 func (a *Agent) sendReports(reports map[string][]WaitingRoom, localRooms []WaitingRoom) {
 	for _, incarnation := range slices.Sorted(maps.Keys(reports)) {
 		rooms := reports[incarnation]
@@ -242,10 +242,10 @@ func (a *Agent) sendReports(reports map[string][]WaitingRoom, localRooms []Waiti
 		return
 	}
 	others := a.listOtherNodes()
-	for _, relay := range a.reports.selectRelays(a.uptime, others, a.config.ResumeWindow) {
-		a.emit(SendWaitingReport{Target: relay, Report: WaitingReport{Waiting: localRooms}})
+	for _, intermediary := range a.reports.selectIntermediaries(a.uptime, others, a.config.ResumeWindow) {
+		a.emit(SendWaitingReport{Target: intermediary, Report: WaitingReport{Waiting: localRooms}})
 	}
-	if a.uptime < a.reports.knownRelayUntil || len(others) <= minRelayCount {
+	if a.uptime < a.reports.knownIntermediaryUntil || len(others) <= minIntermediaryCount {
 		return
 	}
 	owners := slices.Collect(maps.Keys(a.directory.groupByOwner(localRooms)))

@@ -47,7 +47,7 @@ func (f *fixture) putReport(report string) {
 	require.NoError(f.t, f.store.PutReports(f.t.Context(), peerA.Incarnation, map[string][]byte{localNode.Incarnation: []byte(report)}))
 }
 
-func listRelayCalls(f *fixture) []cluster.SendWaitingReport {
+func listIntermediaryCalls(f *fixture) []cluster.SendWaitingReport {
 	return slices.DeleteFunc(filterEffects[cluster.SendWaitingReport](f), func(send cluster.SendWaitingReport) bool {
 		return send.Report.Relayed || len(send.Report.SilentOwners) > 0
 	})
@@ -77,7 +77,7 @@ func TestDrainedNodeThatCannotCallTheOwnerReportsThroughTheStore(t *testing.T) {
 	require.Empty(t, filterEffects[cluster.PutReports](f), "the client has not come back")
 }
 
-func TestRelayWithTheStoreWritesRepeatedReportsOnce(t *testing.T) {
+func TestIntermediaryWithTheStoreWritesRepeatedReportsOnce(t *testing.T) {
 	f := newReportFixture(t, peerA, peerB)
 	f.setOwner(peerA, store.ClaimCreate)
 	for range 60 {
@@ -88,7 +88,7 @@ func TestRelayWithTheStoreWritesRepeatedReportsOnce(t *testing.T) {
 	requireStoredReportReachesOwner(f)
 }
 
-func TestRelayWithoutTheStoreCallsEachOwnerWithItsOwnRooms(t *testing.T) {
+func TestIntermediaryWithoutTheStoreCallsEachOwnerWithItsOwnRooms(t *testing.T) {
 	f := newReportFixture(t, peerA, peerB)
 	f.setOwner(peerA, store.ClaimCreate)
 	otherRooms := []cluster.WaitingRoom{{Room: "acoustics", Sessions: waitingRooms[0].Sessions}}
@@ -106,8 +106,8 @@ func TestRelayWithoutTheStoreCallsEachOwnerWithItsOwnRooms(t *testing.T) {
 	requireReportReachesOwner(t, func(owner *fixture) { owner.stepAgent(sends[0].Report) })
 }
 
-func TestNodeWithoutTheStoreTriesEveryRelayInHalfAResumeWindow(t *testing.T) {
-	for peerCount, expectedRelayCount := range map[int]int{59: 2, 199: 7} {
+func TestNodeWithoutTheStoreTriesEveryIntermediaryInHalfAResumeWindow(t *testing.T) {
+	for peerCount, expectedCallCount := range map[int]int{59: 2, 199: 7} {
 		peers := buildPeers(peerCount)
 		f := newReportFixture(t, peers...)
 		f.setOwner(peers[0], store.ClaimCreate)
@@ -115,17 +115,17 @@ func TestNodeWithoutTheStoreTriesEveryRelayInHalfAResumeWindow(t *testing.T) {
 		f.sendResume(peers[0].Incarnation)
 		f.advanceTime(time.Second)
 
-		relays := map[store.Node]bool{}
+		intermediaries := map[store.Node]bool{}
 		for range defaultResumeWindow / time.Second {
 			f.effects = nil
 			f.sendResume(peers[0].Incarnation)
 			f.advanceTime(500 * time.Millisecond)
-			require.Len(t, listRelayCalls(f), expectedRelayCount)
-			for _, send := range listRelayCalls(f) {
-				relays[send.Target] = true
+			require.Len(t, listIntermediaryCalls(f), expectedCallCount)
+			for _, send := range listIntermediaryCalls(f) {
+				intermediaries[send.Target] = true
 			}
 		}
-		require.Len(t, relays, peerCount)
+		require.Len(t, intermediaries, peerCount)
 	}
 }
 
@@ -151,7 +151,7 @@ func TestFirstReportGoesToAVoterThatHasTheStore(t *testing.T) {
 		}
 		f.sendResume(peers[0].Incarnation)
 		f.advanceTime(1100 * time.Millisecond)
-		require.Equal(t, reachable, listRelayCalls(f)[0].Target)
+		require.Equal(t, reachable, listIntermediaryCalls(f)[0].Target)
 	}
 }
 
@@ -189,7 +189,7 @@ func TestMalformedReportDoesNotSuspendExpiry(t *testing.T) {
 	}
 }
 
-func TestSessionDoesNotExpireWhileItsNodeSearchesForARelay(t *testing.T) {
+func TestSessionDoesNotExpireWhileItsNodeSearchesForAnIntermediary(t *testing.T) {
 	peers := buildPeers(59)
 	sender := newReportFixture(t, peers...)
 	sender.setOwner(peers[0], store.ClaimCreate)

@@ -89,7 +89,7 @@ func TestSessionsThatDoNotFitInAReportAreInTheNext(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 
 	reported := map[room.SecretHash]bool{}
-	for _, send := range listRelayCalls(f)[:2] {
+	for _, send := range listIntermediaryCalls(f)[:2] {
 		for _, hash := range send.Report.Waiting[0].Sessions {
 			reported[hash] = true
 		}

@@ -41,7 +41,7 @@ type waitingSession struct {
 
 type waitingPeriod struct {
 	startedAt time.Duration
-	// The session is reported until expiresAt, and through relays until localUntil. Only a client that has reached this
+	// The session is reported until expiresAt, and through intermediaries until localUntil. Only a client that has reached this
 	// node extends localUntil, so that no report returns to its sender.
 	expiresAt, localUntil time.Duration
 	// reportedAt is when a report last included the session, or 0.
@@ -58,7 +58,7 @@ func (u unreportedSessions) addSession(now time.Duration, session waitingSession
 	u[session] = period
 }
 
-// addPeerSessions records the sessions for which this node is a relay. They have waited for indirectReportDelay already.
+// addPeerSessions records the sessions for which this node is an intermediary. They have waited for indirectReportDelay already.
 func (u unreportedSessions) addPeerSessions(now time.Duration, waiting WaitingRoom) {
 	for _, hash := range waiting.Sessions {
 		session := waitingSession{waiting.Room, hash}

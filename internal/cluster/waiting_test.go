@@ -91,7 +91,7 @@ func TestResumesOfUnknownSessionsDoNotDisplaceAnotherRoomFromAReport(t *testing.
 			f.sendResume(peerA.Incarnation)
 			f.advanceTime(1500 * time.Millisecond)
 
-			report, sessionCount := listRelayCalls(f)[0].Report, 0
+			report, sessionCount := listIntermediaryCalls(f)[0].Report, 0
 			for _, waiting := range report.Waiting {
 				sessionCount += len(waiting.Sessions)
 			}
