@@ -45,6 +45,12 @@ Sockets behind a rate limit share a queue, and are read in every tick to keep it
 **The aim is missed.** A thread for each loop costs 4%, against the guess that warm caches would pay for it. It stays because it halves the lag.
 Each thread that wakes once a millisecond costs about 6% of a core on these virtual machines, so fewer and larger workers are cheaper.
 
+Before these changes, three runs of 22e1635 on another such machine gave 2.5 to 2.7 times the nodes' CPU time, a lag of 3 to 5 ms, and restores of 159 to 174 and 369 to 379 ms.
+So the restore times have not shifted.
+
+At the peak, on 120 noisy machines with real interfaces, the clients used 45,300 CPU-seconds before and 31,600 after, but for fewer packets: 35 and 32 µs for each delivered one.
+The two runs differ in their nodes and their mix of packets. Of the generators on machines that were not starved, 48 of 143 fell behind before, and 6 of 157 after.
+
 ## Wrong guesses
 
 - **That goroutine switches were most of the cost.** Removing three per packet gained only a fifth. The rest is cache misses: a packet touches some tens of cache lines of a
