@@ -24,7 +24,7 @@ func (c *testCluster) dialSocket() *rawSocket {
 
 func (c *testCluster) dialSocketAt(nodeURL string) *rawSocket {
 	options := &websocket.DialOptions{Subprotocols: []string{protocol.Subprotocol}}
-	conn, _, err := websocket.Dial(newContext(c.t), nodeURL+protocol.Path, options)
+	conn, _, err := websocket.Dial(newContext(c.t), nodeURL+protocol.Path, options) //nolint:bodyclose // Dial owns the body.
 	require.NoError(c.t, err)
 	conn.SetReadLimit(protocol.MaxMessageBytes)
 	c.t.Cleanup(func() { _ = conn.CloseNow() })
