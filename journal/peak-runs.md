@@ -60,3 +60,8 @@ No room moved before the first fault, 21 moves were `unreachable`, and retransmi
    The likely trigger is a short stall of a link, or of the one machine with two thirds of a node's subscribers. So 1,300 videos a second were paused without a fault, joins waited, and no node seemed to have spare capacity.
 2. **Rooms returned too slowly.** 20 s after the zone's return, its nodes had at most 16 rooms each, while the survivors still shed a fifth of all packets.
 3. **The spread was still uneven,** with 7 to 98 rooms per survivor. Five survivors with an average share carried all of it, at 230,000 packets a second.
+
+## Run 3: a link must prove full
+
+**Question.** A node now sheds only for a link that stays full, reports a capacity only after 5 s, and refills returning nodes sooner. The pattern of stalls that misled it exists only on these hosts.
+Are the pauses without a fault gone, and does the cluster recover within 10 s of the zone's return?
