@@ -28,3 +28,12 @@ The first run of each lacked CPU time. Stopping a layer caused no keyframe.
 
 The screen's gain was not the saved CPU time, as an [earlier measurement](browser-simulcast.md) had suggested. Its rate was 5 even with CPU time to spare: Chromium applied the small layer's `maxFramerate` to the large one, which had none.
 With an explicit 30 there and both layers active, one run had 14.8 frames/s at 2,332 kbit/s and 0.38 s of encoding per second. Omission alone thus saves a screen 500 kbit/s and about half of its encoding time.
+
+## The first demand and Chromium's probes
+About a quarter of all 720p cameras needed 18 s to reach that size on a fast link, before this change too. Their estimate was 300 to 480 kbit/s two seconds after a subscriber had joined, instead of over 2,000.
+
+The first guesses were the node's 2.5 ms resolution of arrival times, and probes that precede the node's keys. But 40 ms of RTT did not help, and Chromium's log showed successful probes of several Mbit/s, followed by one of 300 kbit/s.
+The node's first demand is the smallest layer if no subscriber has negotiated yet. It arrived between two probes. That fits libwebrtc's cap on a probe, twice the bitrate of the active layers, and its taking a probe's result for the new estimate.
+
+The browser SDK now applies a track's first demand 2 s late. On a busy machine, 17 of 68 starts were slow before, and 0 of 34 after. The cost is at most 2 s of unneeded layers for each published track.
+The node cannot do this itself, because it does not tell a new track from one that it has just taken over. The first probes of a standby link can meet a small demand in the same way; that was not measured.

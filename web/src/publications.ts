@@ -25,6 +25,12 @@ export interface PublicationHost {
   findSender: (trackId: string) => RTCRtpSender | undefined;
 }
 
+/**
+ * How long a new track ignores its first demand. Chromium caps its initial probes at twice the bitrate of the active layers,
+ * and takes such a probe's result for the link's capacity. It then needs 18 s to reach 720p. See journal/layer-omission.md.
+ */
+const FIRST_DEMAND_DELAY_MS = 2000;
+
 /** The session that added each source last. An earlier session must not disable it. */
 const sessionKeysBySource = new WeakMap<MediaStreamTrack, symbol>();
 
@@ -40,7 +46,7 @@ export class Publications {
   readonly #pendingUnmutes = new Map<LocalTrack, { restored: { isEnabled: boolean } }>();
   /** The unpublish requests that the SDK made by itself. The application's own `unpublish` shares their outcome. */
   readonly #withdrawals = new WeakMap<LocalTrack, Promise<void>>();
-  #layerDemands = new WeakMap<LocalTrack, LayerDemand>();
+  #layerDemands = new WeakMap<LocalTrack, { demand: LayerDemand; startTime: number }>();
   /** The result of `#describeSettings` at the last poll. */
   #routedSettings = "";
 
@@ -135,14 +141,25 @@ export class Publications {
   }
 
   #describeSettings(): string {
-    const settings = [...this.#tracks.values()].map(({ source, maxKbps }) => ({ ...source.getSettings(), maxKbps }));
-    return JSON.stringify(settings, ["width", "height", "maxKbps"]);
+    const settings = [...this.#tracks.values()].map((track) => ({
+      ...track.source.getSettings(),
+      maxKbps: track.maxKbps,
+      hasDemand: this.#getLayerDemand(track) !== undefined,
+    }));
+    return JSON.stringify(settings, ["width", "height", "maxKbps", "hasDemand"]);
   }
 
   setLayerDemand(trackId: string, { layerCount, omitted }: LayerDemand): void {
     const track = this.#tracks.get(trackId);
-    if (track) this.#layerDemands.set(track, { layerCount, omitted });
+    if (!track) return;
+    const startTime = this.#layerDemands.get(track)?.startTime ?? performance.now() + FIRST_DEMAND_DELAY_MS;
+    this.#layerDemands.set(track, { demand: { layerCount, omitted }, startTime });
     this.routeSources();
+  }
+
+  #getLayerDemand(track: LocalTrack): LayerDemand | undefined {
+    const { demand, startTime = 0 } = this.#layerDemands.get(track) ?? {};
+    return performance.now() >= startTime ? demand : undefined;
   }
 
   /** Removes a track without a request. */
@@ -251,7 +268,7 @@ export class Publications {
     const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !this.#moderatedTracks.has(track));
     const describeSource = (track: LocalTrack): OutgoingTrack => {
       const { source, kind, maxKbps } = track;
-      return { source, kind, maxKbps, layerDemand: this.#layerDemands.get(track) };
+      return { source, kind, maxKbps, layerDemand: this.#getLayerDemand(track) };
     };
     this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, describeSource(track)])));
   }

@@ -301,3 +301,19 @@ test("an ended source is unpublished only once its replacement has failed", asyn
   publications.pollSources();
   assert.equal(publications.changes[0].action, "unpublish");
 });
+
+test("a new track follows its demand only after the browser's first probes", (t) => {
+  let now = 0;
+  t.mock.method(performance, "now", () => now);
+  const camera = new LocalTrack({ kind: "video", enabled: true, getSettings: () => ({}) });
+  const publications = createPublications(camera);
+  const getDemandAt = (time) => {
+    now = time;
+    publications.pollSources();
+    return publications.sources.get(camera.id).layerDemand?.layerCount;
+  };
+  publications.setLayerDemand(camera.id, { layerCount: 1, omitted: 0 });
+  assert.deepEqual([getDemandAt(1900), getDemandAt(2000)], [undefined, 1]);
+  publications.setLayerDemand(camera.id, { layerCount: 2, omitted: 0 });
+  assert.equal(getDemandAt(2000), 2);
+});

@@ -3012,6 +3012,7 @@ async function fetchToken({ getToken }) {
 }
 
 // src/publications.ts
+var FIRST_DEMAND_DELAY_MS = 2e3;
 var sessionKeysBySource = /* @__PURE__ */ new WeakMap();
 var Publications = class {
   #sessionKey = /* @__PURE__ */ Symbol();
@@ -3108,13 +3109,23 @@ var Publications = class {
     this.routeSources();
   }
   #describeSettings() {
-    const settings = [...this.#tracks.values()].map(({ source, maxKbps }) => ({ ...source.getSettings(), maxKbps }));
-    return JSON.stringify(settings, ["width", "height", "maxKbps"]);
+    const settings = [...this.#tracks.values()].map((track) => ({
+      ...track.source.getSettings(),
+      maxKbps: track.maxKbps,
+      hasDemand: this.#getLayerDemand(track) !== void 0
+    }));
+    return JSON.stringify(settings, ["width", "height", "maxKbps", "hasDemand"]);
   }
   setLayerDemand(trackId, { layerCount, omitted }) {
     const track = this.#tracks.get(trackId);
-    if (track) this.#layerDemands.set(track, { layerCount, omitted });
+    if (!track) return;
+    const startTime = this.#layerDemands.get(track)?.startTime ?? performance.now() + FIRST_DEMAND_DELAY_MS;
+    this.#layerDemands.set(track, { demand: { layerCount, omitted }, startTime });
     this.routeSources();
+  }
+  #getLayerDemand(track) {
+    const { demand, startTime = 0 } = this.#layerDemands.get(track) ?? {};
+    return performance.now() >= startTime ? demand : void 0;
   }
   /** Removes a track without a request. */
   removeTrack(trackId) {
@@ -3209,7 +3220,7 @@ var Publications = class {
     const unmutedTracks = [...this.#tracks.values()].filter((track) => !track.muted && !this.#moderatedTracks.has(track));
     const describeSource = (track) => {
       const { source, kind, maxKbps } = track;
-      return { source, kind, maxKbps, layerDemand: this.#layerDemands.get(track) };
+      return { source, kind, maxKbps, layerDemand: this.#getLayerDemand(track) };
     };
     this.#host.setSources(new Map(unmutedTracks.map((track) => [track.id, describeSource(track)])));
   }
