@@ -81,6 +81,8 @@ Audio is shed for a link only if that also shows a queue, because random loss al
 | Scenario | Machine | Before | After |
 | --- | --- | --- | --- |
 | `join-overload` without paced joins, 3 runs each | Idle, 32 cores | The running classes lost 7.0, 5.6 and 1.5% of their audio. Video was back 15 to 17 s after the last extra participant left. Delay p50 44 to 91 ms | 0, 0.9 and 0.3%, and 12 to 15% were shed. Video was back before the last one left. Delay p50 7 ms |
+| `join-overload` with paced joins, 3 runs | The same | | Nothing lost or paused, and no violation |
+| `two-core-hd-crash`, 1 run each | The same | 342 violations for long pauses; delay p99 287 ms | 386; 209 ms. Neither lost audio |
 | `oversized-room`, 1 and 2 runs | The same | Delay p50 307 ms, p99 1,065 ms; 3 violations. On a shared machine, 370,672 | 19 to 25 ms and 406 to 447 ms; about a third of the microphones shed; no violation. Its neighbors lost and paused nothing |
 | `two-core-crash`, 1 and 2 runs | The same | 389 violations for long pauses; delay p99 254 ms | No pause after the joins, and no violation; 26 to 29 ms |
 | `full-link`, 3 runs each | 4 shared cores | 680 to 946 audio packets lost, 90 to 104 of them after 2 s. Video was back 6.7, 8.9 and 24 s after the link | 298 to 381, and 0 to 6. After 1.1 to 2.5 s |
@@ -90,6 +92,8 @@ Three nodes of 168 people, on links that end at 75,000 packets a second, lost on
 and one after that. That was one run on a shared machine, with a link emulator that charged every datagram 1,000 bytes.
 
 ## What remains
+- In `two-core-hd-crash` the survivors lack CPU time to the end. Their paused streams swing between 250 and 2,400, with a period of about 6 s (M1). We guess that an idle worker overstates the headroom of two cores,
+  and that the keyframes of returning 720p video cause the next backlog. Slower growth near the level of the last backlog is untried; it would also delay the return after a real end.
 - A node whose joins take its CPU time can still be over 1 s late before it has shed enough, and then drops audio (M2). It decrypts and caches the video that nobody receives.
 - A node learns nothing of its incoming direction. It only shares the packet rate.
 - The first reduction after a takeover can be too small, because its one window understates the loss. The second follows 0.8 s later.
