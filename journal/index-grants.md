@@ -51,7 +51,7 @@ The caller must ensure the following. Nothing else is assumed: messages may be l
 
 1. A key gets one `NewHolder`, and no `Holder` or `Standby` is copied or restored. Keys never leave memory, so a restarted process has neither.
 2. Each `Standby` has its own token.
-3. For each epoch, at most one holder of a transport is told that it won the claim that ended it. That is the store's compare-and-swap. A claim in another generation of the store must not be passed on.
+3. For each epoch, at most one holder of a transport is told that it won the claim that ended it. That is the store's compare-and-swap. A claim in another generation of the store must not be passed on. A rollback that no node has noticed yet [violates this](independent-check-of-index-grants.md#findings).
 4. A replica builds the same datagram whenever it repeats a number within one run of a mapping. `rtpstream.Sender`, the uplink's replay window and `NumberHistory` ensure that today.
 5. Every SRTP packet has an index from `AssignIndex` or `AdvanceIndexes`, and every SRTCP packet has a sender SSRC from that replica's `AllocateSSRC`.
 
@@ -89,7 +89,7 @@ Both replicas may deliver the same packet, under different indexes. A receiver m
 | S takes over while the store is down | After 4,000 to 8,000 packets it skips to b + 8, and after 8,192 more it needs a new SSRC |
 | The winner's reply is lost for good, or a third node wins | Both ranges stay finite. New SSRCs work, but the transport gets no further standby |
 
-Audio therefore stops only if the standby, the store and the client's signaling all fail for over four minutes. A transport can have 32,767 grants.
+Audio therefore stops only if the standby, the store and the client's signaling all fail for over four minutes, or two after a new mapping. A transport can have 32,767 grants.
 
 ## Options
 

@@ -61,3 +61,20 @@ func TestKnownIssueFrequentCommandsStarveFourDistantSenders(t *testing.T) {
 		}
 	}
 }
+
+// The node cannot relay the client either, because it cannot call the owner.
+func TestKnownIssueOverloadedNodeThatCannotCallTheOwnerGivesItsClientNoMedia(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCreate)
+	f.probeOutcome = cluster.ProbeSilent
+	f.stepAgent(cluster.MediaOverload{Overloaded: true})
+	f.advanceTime(2 * time.Second)
+	f.sendResume(peerA.Incarnation)
+	f.advanceTime(4 * time.Second)
+	f.requireNoClaim()
+	require.Empty(t, filterEffects[cluster.OpenTunnel](f))
+
+	f.stepAgent(cluster.MediaOverload{})
+	f.advanceTime(tick)
+	f.requireClaim(store.ClaimUnreachable)
+}
