@@ -54,3 +54,4 @@ All are from a shared machine, with `rsfu load run` or `overloadsim`.
 - The return to the owner replaces the transport, which costs a gap. ICE could select the direct candidate on the same transport, but the Go SDK never leaves a working address.
 - A tunnel on the standby link itself would save two round trips.
 - The overload model's heartbeats never tell of a silent media port, so only the simulator drives the early takeover. Neither drives the wait of an overloaded owner.
+- A signed ufrag stays valid while its owner runs, so a participant who collects 128 of them, and has 4,096 source addresses, can occupy all flows of a relay. It should expire.

@@ -24,6 +24,8 @@ const (
 	idleTimeout   = time.Minute
 	// minChargedBytes is what a smaller datagram costs, because its CPU time does not depend on its size.
 	minChargedBytes = 500
+	// unansweredBytesPerSecond limits a flow until its target answers. DefaultLimits.FlowCount of them use less than half of the total.
+	unansweredBytesPerSecond = 10 * minChargedBytes
 	// maxAudioBytes approximates the class of an SRTP datagram, whose payload type a relay does not know.
 	maxAudioBytes = 400
 )
@@ -31,7 +33,7 @@ const (
 // Limits bound the work of a Relay. A token bucket holds one second of its rate.
 type Limits struct {
 	FlowCount, FlowsPerTransport int
-	// UplinkBytesPerSecond applies to what one client address sends, and BytesPerSecond to both directions of all flows.
+	// UplinkBytesPerSecond applies to what the flows of one transport send, and BytesPerSecond to both directions of all flows.
 	UplinkBytesPerSecond, BytesPerSecond int
 }
 
@@ -65,13 +67,20 @@ type Relay[Address comparable] struct {
 	datagramCount atomic.Uint64
 
 	mutex sync.Mutex
-	// countsByTransport has the number of flows for each transportID.
-	countsByTransport map[string]int
+	// usageByTransport has an entry for each transportID with a flow.
+	usageByTransport map[string]*transportUsage
+}
+
+type transportUsage struct {
+	flowCount int
+	limiter   *rate.Limiter
 }
 
 type flow struct {
-	stream  *icetcp.Conn
-	limiter *rate.Limiter
+	stream *icetcp.Conn
+	usage  *transportUsage
+	// unansweredLimiter applies instead of that of usage until isAnswered, because the ufrag of an ended transport stays valid.
+	unansweredLimiter *rate.Limiter
 	// transportID is that of OpenFlow, and isAnswered is set by the target's first datagram.
 	transportID string
 	isAnswered  atomic.Bool
@@ -79,7 +88,7 @@ type flow struct {
 
 // New returns a relay without flows.
 func New[Address comparable](limits Limits) *Relay[Address] {
-	return &Relay[Address]{limits: limits, limiter: newLimiter(limits.BytesPerSecond), countsByTransport: map[string]int{}}
+	return &Relay[Address]{limits: limits, limiter: newLimiter(limits.BytesPerSecond), usageByTransport: map[string]*transportUsage{}}
 }
 
 func newLimiter(bytesPerSecond int) *rate.Limiter {
@@ -91,11 +100,16 @@ func newLimiter(bytesPerSecond int) *rate.Limiter {
 func (r *Relay[Address]) OpenFlow(source Address, transportID string, client Client, openStream func() net.Conn) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.HasFlow(source) || r.flowCount.Load() >= int64(r.limits.FlowCount) || r.countsByTransport[transportID] >= r.limits.FlowsPerTransport {
+	usage := r.usageByTransport[transportID]
+	if usage == nil {
+		usage = &transportUsage{limiter: newLimiter(r.limits.UplinkBytesPerSecond)}
+	}
+	if r.HasFlow(source) || r.flowCount.Load() >= int64(r.limits.FlowCount) || usage.flowCount >= r.limits.FlowsPerTransport {
 		return
 	}
-	opened := &flow{stream: icetcp.NewConn(openStream(), &r.group), limiter: newLimiter(r.limits.UplinkBytesPerSecond), transportID: transportID}
-	r.countsByTransport[transportID]++
+	opened := &flow{stream: icetcp.NewConn(openStream(), &r.group), usage: usage, unansweredLimiter: newLimiter(unansweredBytesPerSecond), transportID: transportID}
+	r.usageByTransport[transportID] = usage
+	usage.flowCount++
 	r.flowCount.Add(1)
 	r.flows.Store(source, opened)
 	go func() {
@@ -126,8 +140,11 @@ func (r *Relay[Address]) ForwardDatagram(now time.Time, source Address, datagram
 	if found == nil {
 		return false
 	}
-	class := classifyDatagram(datagram)
-	if (class != icetcp.Control && !found.isAnswered.Load()) || !found.limiter.AllowN(now, max(len(datagram), minChargedBytes)) {
+	class, limiter, isAnswered := classifyDatagram(datagram), found.usage.limiter, found.isAnswered.Load()
+	if !isAnswered {
+		limiter = found.unansweredLimiter
+	}
+	if (class != icetcp.Control && !isAnswered) || !limiter.AllowN(now, max(len(datagram), minChargedBytes)) {
 		r.group.DropCount.Add(1)
 	} else if r.chargeDatagram(now, class, datagram) {
 		found.stream.QueueDatagram(now, class, datagram)
@@ -183,8 +200,8 @@ func (r *Relay[Address]) removeFlow(source Address, ended *flow) {
 	defer r.mutex.Unlock()
 	r.flows.Delete(source)
 	r.flowCount.Add(-1)
-	if r.countsByTransport[ended.transportID]--; r.countsByTransport[ended.transportID] == 0 {
-		delete(r.countsByTransport, ended.transportID)
+	if ended.usage.flowCount--; ended.usage.flowCount == 0 {
+		delete(r.usageByTransport, ended.transportID)
 	}
 }
 

@@ -2,6 +2,7 @@ package relay_test
 
 import (
 	"bytes"
+	"fmt"
 	"net"
 	"testing"
 	"testing/synctest"
@@ -131,5 +132,30 @@ func TestOnlyASignedUfragNamesItsTarget(t *testing.T) {
 	for _, ufrag := range []string{"", "abcd", "//", "abce" + signed[4:], "abcd/MODE" + signed[9:], signed[:len(signed)-1], relay.Signer{"other"}.SignUfrag("NODE", "abcd")} {
 		_, isValid := relay.Signer{"old"}.VerifyUfrag(ufrag)
 		require.False(t, isValid, ufrag)
+	}
+}
+
+func TestOneParticipantDoesNotExhaustTheByteLimit(t *testing.T) {
+	for _, hasEnded := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			// The lower rates keep the ratio of the default ones, and shorten the test.
+			const divisor = 64
+			limits := relay.DefaultLimits
+			limits.UplinkBytesPerSecond, limits.BytesPerSecond = limits.UplinkBytesPerSecond/divisor, limits.BytesPerSecond/divisor
+			r := relay.New[int](limits)
+			other := openFlow(t, r, -1, "other")
+			for source := range limits.FlowsPerTransport {
+				if hasEnded {
+					openFlow(t, r, source, fmt.Sprint("ended transport ", source))
+				} else {
+					openFlow(t, r, source, "transport").sendFromTarget(check)
+				}
+				for range limits.UplinkBytesPerSecond / 500 {
+					r.ForwardDatagram(time.Now(), source, check)
+				}
+			}
+			other.sendFromTarget(audio)
+			require.Len(t, other.atClient, 1)
+		})
 	}
 }
