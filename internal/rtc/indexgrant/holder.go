@@ -58,7 +58,8 @@ func (h *Holder[M]) AllocateSSRC() (uint32, error) {
 	return h.grant.SSRCOffset + h.blockSerial*ssrcBlockSize + h.allocatedCount - 1, nil
 }
 
-// OpenStream returns a stream on a new SSRC, whose numbers start at 0. An RTX SSRC is a stream of its own.
+// OpenStream returns a stream on a new SSRC, whose numbers start at 0. The nonces of an RTX SSRC would be safe too, but
+// not the contents of the stream that it repairs: a receiver accepts the previous replica's RTX until that SSRC has advanced.
 func (h *Holder[M]) OpenStream() (*Stream[M], error) {
 	ssrc, err := h.AllocateSSRC()
 	if err != nil {
@@ -141,10 +142,11 @@ func (h *Holder[M]) ReceiveRelease(release Release) {
 }
 
 // ReceiveClaim tells that this replica has won the claim that ended previousEpoch. For each epoch, the caller must tell
-// that to at most one of a transport's holders, ever. A claim in a store that has replaced a lost one does not qualify.
+// that to at most one of a transport's holders, ever. The store's compare-and-swap ensures that only while the store has not been
+// lost, restored or force-started, which a node may not have noticed yet. The epoch 0 precedes every creation of a room, and is ignored.
 func (h *Holder[M]) ReceiveClaim(previousEpoch int64) {
 	switch {
-	case previousEpoch != h.grant.Epoch:
+	case previousEpoch != h.grant.Epoch, previousEpoch == 0:
 	case h.role == grantor:
 		h.closeGrant((*Stream[M]).reclaimRemainder)
 	case h.role == activatedStandby:

@@ -188,3 +188,11 @@ func TestReportOfAnOldPacketDoesNotMakeAStreamGrantable(t *testing.T) {
 	c.openGrant(0, 1)
 	require.Empty(t, c.messages[0].update.Checkpoints)
 }
+
+func TestCreationOfARoomAwardsNoRemainder(t *testing.T) {
+	t.Parallel()
+	holder := NewHolder[int](0)
+	require.NoError(t, holder.OpenGrant(Token{1}, 0))
+	holder.ReceiveClaim(0)
+	require.ErrorIs(t, holder.OpenGrant(Token{2}, 1), ErrNoRemainder)
+}
