@@ -58,8 +58,28 @@ The field load on a 32-core machine, in three alternating runs of the commit tha
 With the short replay after a refused probe, a crash has 27,000 duplicates and a p99 of 84 to 118 ms in six runs. [docs/performance.md](../docs/performance.md#the-field-load) has the last three, in which the nodes used 69 to 75 CPU-seconds against 65 to 70 for 22e1635.
 The gap is within twice its limit of 60 ms, and what remains is the packet interval, the jitter, and a detector that reads heartbeats every 20 ms.
 
-Still open: the median restore of video after a crash was 190 to 211 ms in those runs, against 152 to 189 for 22e1635. The first comparison shows the same, so hedging is the likely cause: the replay may delay the activations or the keyframes. One run of `field-unreachable` had a gap of 606 ms
+Still open: one run of `field-unreachable` had a gap of 606 ms
 and lost 100 packets on the slowest links, with the replay of 600 ms; the cause was not traced, and three runs with the longer replay lost one packet each. A subscriber's budget lasts 2 s, so a second one-way partition within 40 s had a gap of 766 ms on a node too quiet to report its silent port.
+
+## The replay delayed video
+
+After a crash, video returned 25 to 50 ms later than with 22e1635. A shortened `field-crash` on a quiet 32-core machine confirmed the replay as the cause. Each cell has the p50 of the seeds 101 to 104, in ms.
+
+| Nodes | Detection | All media | Duplicates | Audio packets lost |
+| --- | --- | --- | --- | --- |
+| 22e1635 | 61, 58, 76, 66 | 169, 160, 195, 174 | 2,100 | 12,500 to 12,900 |
+| With the replay | 90, 73, 88, 67 | 217, 205, 194, 177 | 22,600 to 26,000 | 0 to 1 |
+| Without any replay | 54, 69, 83, 69 | 154, 173, 171, 175 | 1,200 to 1,900 | 3,100 to 4,800 |
+
+About six of seven replayed packets were duplicates, and they preceded the activation on every link. The first replay of a stream now sends only the silence and 40 ms more. It gives the older copies sequence numbers without sending them.
+The subscriber takes those for a lost start, and the SDK cancels the NACK for each one that it has merged. With 80 participants, the duplicates fell from 1,702 to 697, and no audio was lost.
+The price is that an older packet that is really missing arrives a round trip later.
+
+The host was starved during the runs after the change, and only two were usable: 174 and 184 ms at p50, with 13,500 and 17,700 duplicates. So the gain is likely, but not established.
+
+The first attempt sent the older copies one at a time, every 20 ms. The subscriber would have asked for them anyway, as a lost start, so that only added a queue.
+
+**The target of 130 ms is not met.** Detection takes 55 to 80 ms at p50 with any of these nodes, and the wait for a frame and two trips about 110 ms, or 80 with an immediate keyframe. Only a transport that needs no keyframe removes that wait.
 
 ## Cost
 

@@ -53,11 +53,18 @@ and a dead standby each delivered every packet once, under its original sequence
 The first attempt lost all of an outage's video. Those packets arrive after newer ones, and `NumberHistory` took them for too old to get a transport-wide number.
 
 ## What the moving transport still needs
+**Before any node encrypts under a grant:**
+1. **One winner per epoch, also after a restore of the store.** A store that is restored or force-started lets an epoch be won twice, before any node has noticed and replaced its generation. Two replicas then have the remainder, and reuse nonces.
+   An untested rule: a claim counts only if a member process that served it has run since before the grant's epoch began. Any other claim leaves the ranges finite.
+2. **One `Holder` per key.** Shadow mode makes a new one for every standby and epoch. The branch keeps it, through `Sender.Redirect`.
+3. **A new SSRC for an advance that no report confirms** within a few seconds of sending. A winner that jumps over its standby's numbers and then loses 2,048 packets is beyond the reach of its last advance packet.
+4. **No RTX on downlinks,** unless its SSRC advances and is confirmed together with the stream that it repairs.
+
 **For the Go SDK's planned moves:**
 1. **The negotiation.** The standby's table must have the owner's transport ids, ICE credentials and streams. Send it the whole `Negotiator` before each description, and compare the ids and a hash of the last exchange at the resume. A mismatch makes a new transport.
 2. **SSRCs from the grant.** `ssrcRegistry.allocateLocal` must draw from the replica's block, which the grant's serial selects. The engine sends nothing on any other new SSRC. It must tell the replica when a stream has no usable number or is in no grant, so that the replica offers a new SSRC.
 3. **Signaling.** A capability in the `hello`; no second transport for such a client; and a message at which `clientstate` gives the owner link's transport to the next link and calls `MoveTo`. A standby without a grant must answer with a cold resume.
-4. **Claims.** The agent must call `Room.ReceiveClaim` with the previous epoch of each claim that it wins, except in another generation of the store. It must claim the room again after it loses a standby, and `mirror` must carry `indexgrant.Release` for one that it replaces alive.
+4. **Claims.** The agent must call `Room.ReceiveClaim` with the previous epoch of each claim that it wins. It must claim the room again after it loses a standby, and `mirror` must carry `indexgrant.Release` for one that it replaces alive.
 5. **Rooms with both kinds of client.** `MovesTransports` must become a property of a transport, and `continueTransports` must merge the inherited transports with those that the standby already has. A pin names the publisher's transport, so a publisher on two links unpins its subscribers.
 6. **Mutes.** A checkpoint needs its log index. Today only an uplink that was muted at the checkpoint is not resent, so a mute and an unmute after it would let muted packets through. The same holds for subscriptions, bans and the permit.
 7. **Unpinned streams.** Their checkpoint needs the last timestamp and frame numbers, which now restart at the source's. Simulcast needs its label bindings, layer order and the downlink's track restored; its downlinks now always skip ahead.
