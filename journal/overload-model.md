@@ -98,7 +98,7 @@ At full size and 323f0e2, unless noted:
 | `-fault full-links`, seeds 1 to 4 | It passes, but 80 to 154 rooms move just after the store has returned. At 4538029, 199 did, which filled a link and failed the run | Probably lateness stops being common once most nodes have renewed |
 | `-fault starved-node` | It passes, but all 100 rooms leave, instead of a few at a time | Its clients get late answers, and report it as unreachable |
 
-Since then, [the planner](planner.md) has fixed `full-links -for 12s`, and [longer timeouts](noisy-hosts.md) `noisy-hosts`. At 6162ec4, `network-switch` moves no room at full size.
+Since then, [the planner](planner.md) has fixed `full-links -for 12s`, and [longer timeouts](noisy-hosts.md) `noisy-hosts`. The two moves of `network-switch` were relocations that the owners requested 1.4 s after the switch. Relocation has been deleted, and that fault moves no room at full size.
 
 For `store-loss -for 12s`, we let the new standby wait up to 1 s for its clients' links before it claims. That lowered the client-seconds without media only from 22 to 17, and was not kept.
 The trace shows rooms whose standby is replaced twice, 0.5 to 1.2 s apart, and clients that have no link to the claimer a second after it was named.

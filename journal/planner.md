@@ -22,6 +22,7 @@ We first let every decision use a node's measured capacity. After a zone's loss,
 Utilizations therefore refer to the configured capacity, and the measured one only limits what a node gets.
 
 In the model's `small-links-zone-pause`, with 30 nodes and 3,630 clients, about 15 survivors shed while the zone is away. None does from 4 s after its return on, with seeds 1 to 3.
+At full size all 40 survivors shed, and none does from the fourth second on, after 384 moves. No room moves between full nodes.
 
 `full-link` on real processes, one run on 4 shared cores: the node began to hand rooms over 3 s after its link was halved, 5 of 8 rooms had left after 5.3 s, and no other room moved or lost a packet.
 That was with 2 s of shedding as the trigger. The engine now reports a full link only after 5 s, which then counts at once, and a lack of CPU time counts after 3.5 s.
