@@ -65,3 +65,21 @@ No room moved before the first fault, 21 moves were `unreachable`, and retransmi
 
 **Question.** A node now sheds only for a link that stays full, reports a capacity only after 5 s, and refills returning nodes sooner. The pattern of stalls that misled it exists only on these hosts.
 Are the pauses without a fault gone, and does the cluster recover within 10 s of the zone's return?
+
+One run of 15917157 with default settings, 122 core-hours. **It was much worse, and it does not answer the question,** because these hosts were slower: an idle node used a fifth more CPU time, and a link ended at about 165,000
+packets a second, against 230,000 to 270,000. The steady load was thus 80% of the links, and the zone's loss 140%. It does show where the system breaks.
+
+| Phase | Limit | Measured | Why the last were last |
+| --- | --- | --- | --- |
+| One join: p50; p99 | 0.2 to 1.0 | 0.71; 6.6. 2,527 joins failed or were late (check 18) | Every node deferred them |
+| Two crashes: p50; p99 | 0.15; 0.37 | 0.39; 65 and 0.47; 109 | All nodes were shedding video |
+| Three pauses | 0.38; 0.60 | 0.86 to 1.2; 117 to 124 | The same |
+| A zone is lost | More than the links carry | 22; 82 | 43% of the audio was lost, and the cluster had not recovered 20 s after the zone's return |
+
+The nodes' machines computed for 30% of the time, spent 37% in the kernel, were idle for 26% and lost 7%. Saved changes and messages still held, but 51 sessions had not resumed at the end. Two new loops caused that:
+
+1. **Relief without spare capacity.** 654 rooms moved before the first fault, and 20 to 35 a second afterward. A target whose link had not filled yet counted as 40% loaded. Each move costs keyframes and handshakes, and on this test bed it also
+   puts the third of the room's clients that shared its host on two links. So the median link went from 133,000 to 160,000 packets a second with no more media, and nearly every node had been overloaded by second 30.
+2. **Relays on full links.** After the zone's loss, owners discarded 8,339 transports for lack of media and offered relays, which use the same full link. Relayed packets rose to 200,000 a second and peer traffic to 72 MB/s, and both were still rising.
+
+**Lesson.** Two runs on borrowed hosts are not a comparison. Each run needs the rate at which its links end, which `peak summarize` shows as the nodes' highest packet rate.
