@@ -44,3 +44,5 @@ With the rate from the spare capacity, it stopped at 537 people. The running cla
 The cost: the 272 people who join that node of 2 cores within 4 s had a p99 of 4.6 s instead of 0.26 s, and the others waited for up to 37 s, until the load had left.
 
 A join that would wait over 3 s gets `no_capacity`, and not `retry` with a delay. After `retry`, both SDKs try other nodes at once, which only redirect them back.
+
+In [the second run of the peak](peak-runs.md), nodes with a falsely learned limit refused some joins for minutes. Only a room's first 30 s now allow a refusal. After that a join is admitted within 3 s, even if the node then sheds video.

@@ -15,6 +15,8 @@ import (
 const (
 	// holdTimeout is how long a Hello is held. It exceeds every wait of the ownership rules.
 	holdTimeout = 5 * time.Second
+	// roomFillDuration is how long after its creation a room's joins may be refused for load.
+	roomFillDuration = 30 * time.Second
 	// drainRetryDelay, with a client's jitter, is below indirectReportLifetime.
 	drainRetryDelay = time.Second
 )
@@ -114,6 +116,10 @@ func (a *Agent) admitJoin(running *runningRoom, held *heldHello) (done bool) {
 	isReserved := !held.admissionTime.IsZero()
 	if !isReserved {
 		held.admissionTime, isReserved = a.joins.ReserveJoin(a.now, capacity.Joiner{Room: running.id.Name, Identity: held.Claims.Identity})
+	}
+	// A latecomer gets into a class that is under way even if that costs video. Only the rooms that are still filling wait longer.
+	if isFilling := running.reason == store.ClaimCreate && a.uptime-running.startedAt < roomFillDuration; !isReserved && !isFilling {
+		held.admissionTime, isReserved = a.now.Add(capacity.MaxJoinDelay), true
 	}
 	switch {
 	case !isReserved:

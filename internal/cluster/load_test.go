@@ -218,3 +218,16 @@ func TestRepeatedJoinsOfOneParticipantDelayNoOther(t *testing.T) {
 	attached := filterRoomInputs[replica.Attach](u.fixture)
 	require.Equal(t, id, attached[len(attached)-1].Connection)
 }
+
+func TestLatecomerWaitsAtMostThreeSecondsAtASaturatedNode(t *testing.T) {
+	u := newUsageSampler(newFixture(t))
+	u.sendJoin(roomName, localNode.Name)
+	u.loads[roomName], u.usedCores = 10_000, 15
+	u.sampleFor(30 * time.Second)
+	u.effects = nil
+	for index := range 90 {
+		u.sendJoinAs(fmt.Sprint("user-", index))
+	}
+	u.sampleFor(3 * time.Second)
+	require.Len(t, filterRoomInputs[replica.Attach](u.fixture), 90)
+}

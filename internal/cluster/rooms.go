@@ -12,9 +12,10 @@ import (
 
 // runningRoom is a room whose record, as far as this node knows, carries the epoch that it runs.
 type runningRoom struct {
-	id     RoomID
-	reason store.ClaimReason
-	size   replica.Size
+	id        RoomID
+	reason    store.ClaimReason
+	startedAt time.Duration
+	size      replica.Size
 	// load is an estimate from size until isMeasured is set.
 	load       int64
 	isMeasured bool
@@ -59,7 +60,7 @@ func (RoomClaimed) isEffect() {}
 
 func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEntry) {
 	running := &runningRoom{
-		id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}, reason: claim.Ownership.Reason, confirmation: newConfirmation(),
+		id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}, reason: claim.Ownership.Reason, startedAt: a.uptime, confirmation: newConfirmation(),
 	}
 	a.emit(RoomClaimed{Room: running.id, Reason: running.reason})
 	// The watch may have delivered a later claim before the reply to this one arrived.
