@@ -50,9 +50,11 @@ func (r *room) findExplainedOutages(c *client) intervalSet {
 	return mergeIntervals(outages...)
 }
 
-// findReturnsFromRelays returns when c, which a history.BlockNode has cut from its owner, replaced its relayed transport.
+// findReturnsFromRelays returns when c, which a fault has cut from a node, replaced its relayed transport.
 func (r *room) findReturnsFromRelays(c *client) (periods []interval) {
-	if !slices.ContainsFunc(r.faults, func(fault history.Fault) bool { return fault.Client == c.number && fault.Action == history.BlockNode }) {
+	if !slices.ContainsFunc(r.faults, func(fault history.Fault) bool {
+		return fault.Client == c.number && fault.Action == history.BlockNode || isClientPartition(fault)
+	}) {
 		return nil
 	}
 	for i := 1; i < len(c.attachments); i++ {

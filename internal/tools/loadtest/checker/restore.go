@@ -104,7 +104,7 @@ func (c *client) findRecovery(fault history.Fault) (recovery, bool) {
 	}
 }
 
-// findNodeRecovery finds the move to another replica or a later epoch. A paused or partitioned node may keep its room.
+// findNodeRecovery finds the move to another replica, a later epoch or a relay. A paused or partitioned node may keep its room.
 func findNodeRecovery(fault history.Fault, current *selection, later []*selection) (recovery, bool) {
 	maySurvive := fault.Action == history.PauseNode || fault.Action == history.PartitionNode || history.IsSlowdown(fault.Action)
 	for i, next := range later {
@@ -112,6 +112,11 @@ func findNodeRecovery(fault history.Fault, current *selection, later []*selectio
 		hasLaterEpoch := current.attachment != nil && next.attachment != nil && next.attachment.getEpoch() != current.attachment.getEpoch()
 		if (hasMoved || hasLaterEpoch) && (!maySurvive || next.getReconnectStart() <= fault.End+observationMargin) {
 			recovered := recovery{start: fault.Start, sentAfter: fault.Start, oldNode: fault.Node, oldNodeEnd: fault.End}
+			recovered.setSelections(later[i:])
+			return recovered, true
+		}
+		if isClientPartition(fault) && next.attachment != nil && next.attachment.getWelcome().RelayURL != "" && next.record.Time < fault.End {
+			recovered := recovery{start: fault.Start, sentAfter: fault.Start}
 			recovered.setSelections(later[i:])
 			return recovered, true
 		}
