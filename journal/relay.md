@@ -29,10 +29,11 @@ The relay has 13 timers: seven in the owner's record, one for the planned move, 
 
 ## Measurements
 
-All are from a shared machine, with `rsfu load run` or `overloadsim`.
+All but the first are from a shared machine, with `rsfu load run` or `overloadsim`.
 
 | Case | Result |
 | --- | --- |
+| `field-unreachable` on 32 cores, three alternating runs | p50 609–686 ms and p99 913–1,216 ms from the clients' reports alone, which is slower than the 852–891 before the relay. With the early takeover, 365–381 and 578–595 |
 | `starved-clients` | 12 moves before, and none after |
 | `relayed-clients`, 60 ms RTT | No move. Audio returns after 570 ms (p50), because the standby hedges it, and all media after 1.4 s. About 700 ms of that is the owner's decision, and the rest is round trips: a new WebSocket, and a new transport |
 | Chromium on loopback | A gap of 0.9 s in its video. 4 s if only its media is blocked |
