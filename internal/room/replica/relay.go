@@ -75,7 +75,9 @@ func (r *Replica) mayKeepTransport(session *session, attach Attach) bool {
 		return false
 	}
 	isNamed, isDirect := resume.TransportID == kept.generation, kept.tunnel.URL == "" || kept.hasConnected && kept.relayURL == ""
-	if kept.tunnel.URL == attach.Tunnel.URL || attach.Tunnel.URL == "" && isDirect {
+	// A relay can restart at other media addresses, which the transport's candidates lack.
+	hasSameRelay := kept.tunnel.URL == attach.Tunnel.URL && (isDirect || slices.Equal(kept.tunnel.MediaAddresses, attach.Tunnel.MediaAddresses))
+	if hasSameRelay || attach.Tunnel.URL == "" && isDirect {
 		return isNamed
 	}
 	// A Hello to the standby names the transport of that link, although the client still has this one.

@@ -178,3 +178,14 @@ func TestSizeNamesTheMainRelayOnlyIfMostOfTheRoomIsRelayed(t *testing.T) {
 	f.stepOwner(replica.MediaReceived{TransportID: uint64(f.lastConnectionID), RelayURL: "b"})
 	require.Equal(t, "b", f.report.Size.RelayURL)
 }
+
+func TestRelayThatHasRestartedAtAnotherMediaAddressGetsANewTransport(t *testing.T) {
+	f := newRelayFixture(t, 3)
+	f.tunnel = buildRelay(2)
+	alice := f.joinRoom("alice")
+	f.stepOwner(replica.MediaReceived{TransportID: uint64(alice.id), RelayURL: f.tunnel.URL})
+	f.tunnel.MediaAddresses = buildRelay(9).MediaAddresses
+	alice = f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 1})
+	require.EqualValues(t, 2, alice.welcome.TransportID)
+	f.requirePorts(alice, 9, ownPort)
+}
