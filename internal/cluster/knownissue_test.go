@@ -78,3 +78,18 @@ func TestKnownIssueOverloadedNodeThatCannotCallTheOwnerGivesItsClientNoMedia(t *
 	f.advanceTime(tick)
 	f.requireClaim(store.ClaimUnreachable)
 }
+
+// A node learns of another one, and of its peer URL, only from the store.
+func TestKnownIssueNodeWithoutTheStoreRelaysToNoNodeThatStartedLater(t *testing.T) {
+	for _, test := range []struct {
+		registered          []store.Node
+		expectedTunnelCount int
+	}{{[]store.Node{peerA, peerB}, 1}, {[]store.Node{peerA}, 0}} {
+		f := newFixture(t, test.registered...)
+		f.renewalsFail, f.readsFail, f.probeReply = true, true, unheardReply
+		f.advanceTime(time.Second)
+		f.sendResume(peerB.Incarnation)
+		f.advanceTime(5 * time.Second)
+		require.Len(t, filterEffects[cluster.OpenTunnel](f), test.expectedTunnelCount)
+	}
+}
