@@ -45,8 +45,23 @@ Sockets behind a rate limit share a queue, and are read in every tick to keep it
 **The aim is missed.** A thread for each loop costs 4%, against the guess that warm caches would pay for it. It stays because it halves the lag.
 Each thread that wakes once a millisecond costs about 6% of a core on these virtual machines, so fewer and larger workers are cheaper.
 
-Before these changes, three runs of 22e1635 on another such machine gave 2.5 to 2.7 times the nodes' CPU time, a lag of 3 to 5 ms, and restores of 159 to 174 and 369 to 379 ms.
-So the restore times have not shifted.
+The old and the new generator then ran alternately against the same nodes, those of 22a7d11, three times each and with 0 violations. Times are p50; p99 in ms.
+
+| | 22a7d11 | 717575c |
+| --- | --- | --- |
+| `field-crash`: clients' CPU-seconds | 187–193 | 113–122 |
+| Divided by the nodes' | 2.61–2.65 | 1.77–1.78 |
+| Memory, MiB | 3,224–3,334 | 2,693–2,801 |
+| Restore | 170–187; 382–397 | 172–174; 383–397 |
+| Packet delay | 39.9; 197 | 39.9–40.4; 195–197 |
+| Longest audio gap | 55–57; 83–97 | 62–68; 91–108 |
+| Packets lost | 16,600–17,600 | 17,600–18,100 |
+| Lag | 0.3; 3.4–4.0 | 0.6–0.7; 1.6–2.0 |
+| `reference-steady` for 8 s, on perfect links: clients' CPU-seconds | 54–59 | 46–51 |
+| Divided by the nodes' | 2.7 | 2.4 |
+| Packet delay | 4.9–5.2; 10.8–11.3 | 4.7–5.1; 10.2–11.5 |
+
+Restore time and delay have not shifted. The audio gap's median is 8 ms higher here, but was 51 to 58 ms in the runs above, in which 717575c ran its own nodes. That was not traced.
 
 At the peak, on 120 noisy machines with real interfaces, the clients used 45,300 CPU-seconds before and 31,600 after, but for fewer packets: 35 and 32 µs for each delivered one.
 The two runs differ in their nodes and their mix of packets. Of the generators on machines that were not starved, 48 of 143 fell behind before, and 6 of 157 after.
