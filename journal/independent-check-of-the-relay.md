@@ -19,6 +19,8 @@ A model that had written none of this code listed what the documents promise, an
 | A recorder is hidden and its recording is not; private messages and muted media do not reach it | Every message of five clients, with the recorder and a student relayed, a note-taker that sends and is moderated, and a crash of the owner. Checks 24 and 26 in the runs above | Held |
 | A role cannot be forged | Setting and deleting an own key and another's without the grant; publishing as a hidden participant after a change of grants. Check 25 | All refused |
 | Shed audio is announced | `rsfu load run` with 40 open microphones, a fifth of the clients relayed, and a full link at the owner | No violation |
+| A relayed client on a lossy link | 150 ms, 5% loss, and a restart of the owner | No violation |
+| Joins at an overloaded owner are not half-applied | 60 joins in 8 s at a node with 0.08 cores, of whose clients a fifth are then cut off | All were served, the slowest in 9.8 s. Those cut off waited up to 8.6 s for media, because an overloaded owner delays a tunnel by 6 s. That fails check 3, and no other |
 
 ## What was wrong
 
@@ -33,5 +35,5 @@ A stall of the network between the two nodes still delivers earlier media late, 
 ## Not covered
 
 - The checker does not take a relay's fault for the cause of an outage. A scenario with `block_node` and a fault of another node therefore fails check 8 for the second without media. `-relays` records the whole cut as an outage, so it checks safety, and not how soon media returns.
-- Deferred joins were only read, not run under load. A join whose reply was lost is paced like a new one.
-- Firefox, the browser SDK of 22e1635, TLS between the nodes, lossy links to a relay, and the files of a recorder that is relayed or shed.
+- No join got `no_capacity` in these runs. By the code, a join whose reply was lost is paced like a new one.
+- Firefox, the browser SDK of 22e1635, TLS between the nodes, and the files of a recorder that is relayed or shed.
