@@ -37,3 +37,6 @@ The node's first demand is the smallest layer if no subscriber has negotiated ye
 
 The browser SDK now applies a track's first demand 2 s late. On a busy machine, 17 of 68 starts were slow before, and 0 of 34 after. The cost is at most 2 s of unneeded layers for each published track.
 The node cannot do this itself, because it does not tell a new track from one that it has just taken over. The first probes of a standby link can meet a small demand in the same way; that was not measured.
+
+Firefox has no such delay. With it, a Firefox page that offers no RTX failed the audit of nonces in 7 of 10 runs, against 0 of 5 without. While two layers were active it repeated packets with new transport-wide numbers,
+although it had received no NACK, probably as padding. The node cannot prevent that. The browser SDK always offers RTX, and that of 22e1635 has one layer, so only a page with its own SDP is affected.

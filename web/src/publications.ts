@@ -3,6 +3,7 @@
 import type { Emit } from "./emitter.js";
 import type { LayerDemand, OutgoingTrack } from "./encodings.js";
 import { RsfuError } from "./error.js";
+import { isFirefox } from "./firefox.js";
 import { describeTrack, isSourcePending, type LocalTrack, setPublisher } from "./local-track.js";
 import { findLaterMute, isStateChosen, recordMute, recordTrackState } from "./mute-order.js";
 import type { Change, TrackInfo } from "./protocol.js";
@@ -26,7 +27,7 @@ export interface PublicationHost {
 }
 
 /**
- * How long a new track ignores its first demand. Chromium caps its initial probes at twice the bitrate of the active layers,
+ * How long a new track ignores its first demand, except in Firefox. Chromium caps its initial probes at twice the bitrate of the active layers,
  * and takes such a probe's result for the link's capacity. It then needs 18 s to reach 720p. See journal/layer-omission.md.
  */
 const FIRST_DEMAND_DELAY_MS = 2000;
@@ -152,7 +153,7 @@ export class Publications {
   setLayerDemand(trackId: string, { layerCount, omitted }: LayerDemand): void {
     const track = this.#tracks.get(trackId);
     if (!track) return;
-    const startTime = this.#layerDemands.get(track)?.startTime ?? performance.now() + FIRST_DEMAND_DELAY_MS;
+    const startTime = this.#layerDemands.get(track)?.startTime ?? performance.now() + (isFirefox() ? 0 : FIRST_DEMAND_DELAY_MS);
     this.#layerDemands.set(track, { demand: { layerCount, omitted }, startTime });
     this.routeSources();
   }

@@ -3119,7 +3119,7 @@ var Publications = class {
   setLayerDemand(trackId, { layerCount, omitted }) {
     const track = this.#tracks.get(trackId);
     if (!track) return;
-    const startTime = this.#layerDemands.get(track)?.startTime ?? performance.now() + FIRST_DEMAND_DELAY_MS;
+    const startTime = this.#layerDemands.get(track)?.startTime ?? performance.now() + (isFirefox() ? 0 : FIRST_DEMAND_DELAY_MS);
     this.#layerDemands.set(track, { demand: { layerCount, omitted }, startTime });
     this.routeSources();
   }
