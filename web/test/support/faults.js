@@ -35,11 +35,8 @@ export async function measureResolutionRestore(fixture, action) {
   await student.setVideoStyle("height: 720px");
   await student.waitForPlayback(1);
   for (const participant of [tutor, student]) await participant.waitForStandby();
-  // If Chromium's first probe fails, its estimate needs about 18 s to reach that rate.
-  await waitUntil(
-    "the standby has the estimate",
-    () => tutor.page.evaluate(() => /start-bitrate=\d{4}/.test(application.connections.at(-1).remoteDescription.sdp)),
-    60_000,
+  await waitUntil("the standby has the estimate", () =>
+    tutor.page.evaluate(() => /start-bitrate=\d{4}/.test(application.connections.at(-1).remoteDescription.sdp)),
   );
   const { trackIdentifier: previousTrackId } = await student.getInboundStats("video");
   const { owner } = await fixture.cluster.getRoom(fixture.room);
