@@ -8,6 +8,9 @@ between 1fc931e and this entry. That covers the relay, the overload controller, 
 | Change | What it stopped checking | Now |
 | --- | --- | --- |
 | The reports of ended sessions and refused joins were deleted with their four tests | That a client at a drained node gets its final error. The tunnel does that, but no test showed it | `TestClientThatReachesOnlyADrainedNodeGetsItsFinalError`, on real processes. 20 of 20 runs passed on a busy machine |
+| The overload model accepted any move from a node that had ever been overloaded | That `full-links`, the model of the release's collapse, moves no room from a healthy node. It passes without the exception | Only `long-full-links`, which needs 7 such moves, and the new `small-links-zone-pause` have it, and only for the reason `evacuation` |
+| The simulator accepted every transport that was discarded with `no_media` | That a working transport is never discarded | It needs a partition of that client's media, or a fault in the last 5 s. Of 72 such discards in all seeds, 70 had that partition |
+| The shedder's tests were deleted | That late audio is dropped only if shedding video is not enough. Dropping it always, or after a single stall, passed the tests of overload | `TestLatePacketsAreDroppedOnlyIfSheddingVideoIsNotEnough`. Drops can still begin one batch earlier than before |
 
 ## Weaker, and open
 

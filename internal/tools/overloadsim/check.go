@@ -67,7 +67,8 @@ func (r *result) checkMoves() []check {
 			continue
 		case c.reason == store.ClaimRebalance:
 			rebalanceCount++
-		case r.fault.mayMoveRooms && (slices.Contains(r.faultyNodes, c.previousOwner) || c.previousOwner.usage.wasOverloaded):
+		case r.fault.mayMoveRooms && slices.Contains(r.faultyNodes, c.previousOwner),
+			r.fault.mayRelieveNodes && c.reason == store.ClaimEvacuation && c.previousOwner.usage.wasOverloaded:
 			forcedCount++
 		default:
 			needlessCount++

@@ -48,6 +48,8 @@ type fault struct {
 type allowance struct {
 	// mayMoveRooms tells that the nodes that the fault hits may lose their rooms.
 	mayMoveRooms bool
+	// mayRelieveNodes tells that a node which the inherited rooms overload may hand some over.
+	mayRelieveNodes bool
 	// needsVotes tells that those nodes keep forwarding without the store.
 	needsVotes bool
 	// needsRelays tells that other nodes may relay the affected clients.
@@ -74,12 +76,14 @@ var faults = []fault{
 	{"store-loss-one", "one node loses the store", 6 * time.Second, stallOneStoreLink, isolationAllowance},
 	{"full-links", "a fifth of the nodes' links fill, and so does that of any node that inherits too many clients", 3 * time.Second, saturateLinks,
 		allowance{mayMoveRooms: true, needsVotes: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
+	{"long-full-links", "the same, until the nodes that lack the store lose their rooms", 12 * time.Second, saturateLinks,
+		allowance{mayMoveRooms: true, mayRelieveNodes: true, needsVotes: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
 	{"crash", "one node crashes", 0, crashNode, failoverAllowance},
 	{"pause", "one node stops, and continues", 3 * time.Second, pauseNode, failoverAllowance},
 	{"zone-loss", "a third of the nodes never answer again", 0, loseZone, failoverAllowance},
 	{"zone-restart", "a third of the nodes crash, and start again", 6 * time.Second, restartZone, failoverAllowance},
 	{"small-links-zone-pause", "a third of the nodes stop and continue, and no link carries more than 1.3 times the mean load", 12 * time.Second, pauseZoneOnSmallLinks,
-		allowance{mayMoveRooms: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
+		allowance{mayMoveRooms: true, mayRelieveNodes: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
 	{"drain", "one node drains, exits and starts again", 0, drainNode, allowance{mayMoveRooms: true, connectionsPerClient: 3}},
 	{"starved-node", "one node has half of the CPU time that it needs", 10 * time.Second, starveNode,
 		allowance{mayMoveRooms: true, connectionsPerClient: 3, timeWithoutMedia: 500 * time.Millisecond}},

@@ -75,7 +75,7 @@ func getRun(t *testing.T, config config, faultName string, duration time.Duratio
 // faultVariants run on fewer nodes, because a similar fault runs on all.
 var faultVariants = []string{
 	"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "small-links-zone-pause", "drain", "starved-node",
-	"noisy-hosts", "relayed-clients", "relayed-zone",
+	"long-full-links", "noisy-hosts", "relayed-clients", "relayed-zone",
 }
 
 func TestReactionIsSmallerThanTheFault(t *testing.T) {
@@ -96,14 +96,6 @@ func TestReactionIsSmallerThanTheFault(t *testing.T) {
 			assert.Empty(t, listFailedChecks(run.checks), run.tables)
 		})
 	}
-}
-
-// The nodes that lose the store for this long lose their rooms, which fill the links of some of the others.
-func TestFullLinksAreRelievedAfterALongTrigger(t *testing.T) {
-	config := getTestConfig()
-	config.nodeCount = 2 * smallNodeCount
-	run := getRun(t, config, "full-links", 12*time.Second)
-	assert.Empty(t, listFailedChecks(run.checks), run.tables)
 }
 
 func TestRoomsOfAFailedNodeOrZoneSpreadEvenly(t *testing.T) {

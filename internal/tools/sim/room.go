@@ -121,10 +121,18 @@ func (r *runningRoom) step() {
 	for _, transition := range effects.Transitions {
 		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, transition)
 		n.world.counts[string(transition.Kind)]++
-		if transition.Kind == replica.TransitionTransportDiscarded && transition.Reason != replica.ReasonNoMedia {
+		if transition.Kind == replica.TransitionTransportDiscarded && (transition.Reason != replica.ReasonNoMedia || !r.mayLackMedia(transition.Identity)) {
 			failf("%s discarded the transport of %s: %s", n.self.Incarnation, transition.Identity, transition.Detail)
 		}
 	}
+}
+
+// mayLackMedia reports whether a current or recent fault explains that the media of identity does not arrive.
+func (r *runningRoom) mayLackMedia(identity string) bool {
+	const recoveryTime = 5 * time.Second
+	w := r.node.world
+	c := w.oracle.getRoom(r.id.Room).clients[identity]
+	return c != nil && len(c.mediaPartitions) > 0 || w.oracle.mayChangePresence && w.now <= w.oracle.lastFaultEnd+recoveryTime
 }
 
 func (r *runningRoom) installTable(effects replica.Effects) {
