@@ -18,6 +18,8 @@ between 1fc931e and this entry. That covers the relay, the overload controller, 
 | --- | --- | --- |
 | The planner decides every takeover from a running owner | A full, overloaded or stalling node that cannot call the owner neither relays nor claims, so its client has no media. The guarantee gained that exception. Its test fails on 1fc931e, where the node claims | Known issue O34 |
 | Relocation was deleted | A client that reaches only nodes of 22e1635 gets no media from an upgraded owner. The changelog said so, and the guarantee now does | Known issue O35 |
+| The relay's guarantee gained further exceptions | A node without the store knows no owner that started later, which is no worse than before. A recently overloaded owner delays and rations relays, where it used to move the room. The guarantee states both | Known issue O36, and [the relay](../docs/relay.md) |
+| The checker excuses the gap of a return from a relay, after `block_node` or any partition from clients | That a client has no outage later than 5 s after the fault. The excuse covers only the margin around the return | Known issue M22 |
 | The checker accepts announced pauses of audio | Before, nothing excused missing audio. Shedding is the design, and an unannounced gap or fewer than three playing tracks still fail. But a node that paused audio and kept video on a small link would pass | [The checker's limits](../docs/checks.md#limits) |
 | `exceeds_node` in `oversized-room` | Any announced pause passes in that room, for any time. Its 24 neighbors are checked as before. The scenario failed check 19 without it, as a known issue | The same |
 | Shed audio counts as paused, not as lost or as a gap | The report's audio loss and gaps are not comparable with earlier ones, unless nothing was shed | [The measurements](../docs/checks.md) |
@@ -42,7 +44,7 @@ between 1fc931e and this entry. That covers the relay, the overload controller, 
 | The partition test counts only the previous owner's packets | That node now relays the new owner's. The test also requires that the counter has been positive. The tests of a confirmed mute still count all packets |
 | A starved node may lose packets instead of delaying them | It tests the load tool's fault, not a promise, and a moved room has no delayed packets |
 | The standby replays 80 ms of audio, and offers the rest for a NACK | The test requires the same packets in the end |
-| The checker excuses the return from a relay | Only after `block_node` of that client, and for the margin |
+| The checker counts a relay as the recovery from a partition | Media must return as it must after a move |
 | O29's test expects other failed checks | The same fault. Media is now within its limit, and CPU time is not |
 | The simulator no longer expects an `unreachable` handover among random faults | The test of lasting faults requires one |
 | The largest commit omits receipts and recent messages | Those need the finalization, whose largest snapshot has a test of its own |

@@ -26,7 +26,7 @@ With two winners of an epoch, it reused a nonce in 122 of 200 schedules.
 | 3 | **An RTX SSRC as a stream of its own breaks one content per number.** A report on the media SSRC frees the loser's numbers, while the receiver still accepts the loser's RTX packets that contain them | From reading. Downlinks have no RTX | No RTX on downlinks, or a report on both SSRCs before the reservations end |
 | 4 | A silent standby can leave audio 2 minutes, not over four | After a new mapping has jumped over the pin, 6,144 numbers remain | Nothing. The entry is corrected |
 | 5 | `mirror.Sender` calls `NewHolder` for each standby and epoch, which violates precondition 1 | From reading. Its indexes are only compared | One holder for the life of the keys |
-| 6 | Epoch 0 is won each time that a room is created | From reading. A running room never has it | `OpenGrant` must not get it |
+| 6 | Epoch 0 is won each time that a room is created | From reading. A running room never has it | Nothing. `ReceiveClaim` now ignores it |
 
 ## What held
 
