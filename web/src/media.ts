@@ -219,6 +219,8 @@ export class MediaDriver {
   }
 
   #reportFailure(transportId: number, error: unknown): void {
+    // Every operation fails on a connection that the browser has closed, which `pollClosedPeers` reports.
+    if (this.#transports.get(transportId)?.peer.isClosed) return;
     const reportInput = (): void => {
       this.#nextFailureTime = performance.now() + MIN_FAILURE_INTERVAL_MS;
       this.#host.handleInput({ type: "pathChanged", transportId, state: "failed" });

@@ -26,6 +26,21 @@ test("the same elements play after the browser closes its peer connections, with
   for (const participant of pair) await participant.assertContinuity();
 });
 
+test("a peer connection that the browser closes during an offer causes no warning", async () => {
+  const pair = await fixture.joinPair({ standby: false });
+  await pair[1].page.evaluate(() => {
+    const connection = application.connections.at(-1);
+    const { addTransceiver } = connection;
+    connection.addTransceiver = (...parameters) => {
+      connection.close();
+      return addTransceiver.apply(connection, parameters);
+    };
+    return application.toggleScreen();
+  });
+  await Promise.all([pair[0].waitForPlayback(3), pair[1].waitForPlayback(2)]);
+  await pair[1].assertContinuity();
+});
+
 test("a session outlasts a browser that refuses new peer connections, and retries once a second", async () => {
   const refusalMs = 2000;
   const pair = await fixture.joinPair({ standby: false });

@@ -1258,6 +1258,7 @@ var MediaDriver = class {
     if (this.#transports.has(transportId)) this.#reportFailure(transportId, error);
   }
   #reportFailure(transportId, error) {
+    if (this.#transports.get(transportId)?.peer.isClosed) return;
     const reportInput = () => {
       this.#nextFailureTime = performance.now() + MIN_FAILURE_INTERVAL_MS;
       this.#host.handleInput({ type: "pathChanged", transportId, state: "failed" });
