@@ -23,6 +23,13 @@ const (
 	// maxOvershoot limits a room to this multiple of the load that should leave. A rebalancing move thus always reduces
 	// the difference between two nodes, so no room moves back.
 	maxOvershoot = 1.5
+	// Overload is common if at least minCommonOverloadCount peers, and one in commonOverloadDivisor, are unhealthy or above
+	// nearlyFullShare of their capacity. A node that has recently shed media is, because it has learned its capacity from that.
+	minCommonOverloadCount = 2
+	commonOverloadDivisor  = 5
+	nearlyFullShare        = 0.8
+	// maxTargetRatio limits a target's utilization after a move, relative to the source's, while overload is common.
+	maxTargetRatio = 0.8
 )
 
 // Node is a node that is neither draining nor lapsed.
@@ -120,7 +127,7 @@ func (p *Planner) IsDue(wallTime time.Time) bool {
 // PlanMoves returns the handovers to start now, and charges them. It modifies snapshot.
 func (p *Planner) PlanMoves(wallTime time.Time, now time.Duration, snapshot Snapshot) []Move {
 	p.planIndex = wallTime.UnixNano() / int64(planInterval)
-	plan := plan{Snapshot: snapshot, budget: p.budget, now: now}
+	plan := plan{Snapshot: snapshot, budget: p.budget, now: now, isOverloadCommon: isOverloadCommon(snapshot.Peers)}
 	for _, room := range snapshot.Rooms {
 		if room.IsMoving {
 			plan.movingCount++
@@ -158,6 +165,27 @@ type plan struct {
 	now         time.Duration
 	moves       []Move
 	movingCount int
+
+	isOverloadCommon bool
+}
+
+func isOverloadCommon(peers []Node) bool {
+	count := 0
+	for _, node := range peers {
+		if !node.IsHealthy || float64(node.Load) > nearlyFullShare*float64(node.Capacity) {
+			count++
+		}
+	}
+	return count >= minCommonOverloadCount && commonOverloadDivisor*count >= len(peers)
+}
+
+// hasSpareCapacity reports whether target can take load from this node. While overload is common, a published capacity
+// proves nothing: the target's link may not have filled yet, or its learned capacity may have expired. Load then moves only
+// to a much less utilized node, so every move reduces the imbalance, and the moves end.
+func (p *plan) hasSpareCapacity(target Node, load int64) bool {
+	fits := target.canTake(load)
+	target.Load += load
+	return fits && (!p.isOverloadCommon || target.getUtilization() <= maxTargetRatio*p.Self.getUtilization())
 }
 
 func (p *plan) tryAddMove(room Room, target *Node, reason store.ClaimReason) bool {
@@ -177,7 +205,7 @@ func (p *plan) moveRelayedRooms() {
 	p.Rooms = slices.DeleteFunc(p.Rooms, func(room Room) bool {
 		return room.IsRelayed && !room.HasMoved && !room.WasTried && slices.ContainsFunc([]string{room.RelayID, room.StandbyID}, func(id string) bool {
 			target := p.findPeer(id)
-			return target != nil && target.canTake(room.Load) && p.tryAddMove(room, target, store.ClaimUnreachable)
+			return target != nil && p.hasSpareCapacity(*target, room.Load) && p.tryAddMove(room, target, store.ClaimUnreachable)
 		})
 	})
 }

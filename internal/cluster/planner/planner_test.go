@@ -115,6 +115,40 @@ func TestOverloadOfMostNodesMovesRoomsOnlyToNearlyEmptyOnes(t *testing.T) {
 	require.NotEmpty(t, planOnce(snapshot))
 }
 
+// buildPeers returns 60 peers with load. The first limitedCount have shed media, and have learned that load as their capacity.
+func buildPeers(load int64, limitedCount int) (peers []planner.Node) {
+	for index := range 60 {
+		if peers = append(peers, buildNode(fmt.Sprint(index), load)); index < limitedCount {
+			peers[index].Capacity = load
+		}
+	}
+	return peers
+}
+
+func TestCommonOverloadMovesNothingToNodesThatHaveNotMetTheirLimit(t *testing.T) {
+	for name, snapshot := range map[string]planner.Snapshot{
+		"relief":      buildSnapshot(3000, slices.Repeat([]int64{100}, 100), buildPeers(10_000, 0)...),
+		"rebalancing": buildSnapshot(0, slices.Repeat([]int64{100}, 115), buildPeers(10_000, 0)...),
+	} {
+		snapshot.Peers = buildPeers(10_000, 11)
+		require.NotEmpty(t, planOnce(snapshot), name)
+		snapshot.Peers = buildPeers(10_000, 12)
+		require.Empty(t, planOnce(snapshot), name)
+	}
+}
+
+func TestCommonOverloadStillFillsAReturnedZone(t *testing.T) {
+	snapshot := buildSnapshot(3000, slices.Repeat([]int64{100}, 115), buildPeers(11_500, 40)...)
+	for index := range snapshot.Peers {
+		if node := &snapshot.Peers[index]; index < 40 {
+			node.IsHealthy = false
+		} else {
+			node.Load = 7000
+		}
+	}
+	require.Len(t, planOnce(snapshot), 8)
+}
+
 func TestTakeoverFromARunningOwnerNeedsABetterNode(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(*planner.Takeover)

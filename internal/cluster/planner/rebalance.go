@@ -27,7 +27,7 @@ func (p *plan) rebalanceRooms(round int64) {
 		return
 	}
 	fits := func(room Room) bool {
-		return float64(room.Load) <= maxOvershoot*computeEqualizingLoad(p.Self, *target) && target.canTake(room.Load)
+		return float64(room.Load) <= maxOvershoot*computeEqualizingLoad(p.Self, *target) && p.hasSpareCapacity(*target, room.Load)
 	}
 	// A node whose own rooms are pinned can fill a node that has returned only with the rooms that it has inherited.
 	var stayingLoad int64

@@ -62,19 +62,9 @@ func (p *plan) relieveNode() {
 func (p *plan) findReliefTarget(room Room) *Node {
 	var targets []*Node
 	meanUtilization, lowestUtilization := p.computeMeanUtilization(), math.Inf(1)
-	unhealthyCount := 0
-	for _, node := range p.Peers {
-		if !node.IsHealthy {
-			unhealthyCount++
-		}
-	}
 	for index := range p.Peers {
 		node := &p.Peers[index]
-		// If most nodes are in trouble, the others are about to be too, unless they are nearly empty.
-		if 2*unhealthyCount >= len(p.Peers) && len(p.Peers) > 2 && node.getUtilization() >= lowUtilizationRatio*meanUtilization {
-			continue
-		}
-		if !node.canTake(room.Load) || float64(room.Load) > maxRoomShare*float64(node.Capacity) {
+		if !p.hasSpareCapacity(*node, room.Load) || float64(room.Load) > maxRoomShare*float64(node.Capacity) {
 			continue
 		}
 		isBalanced := float64(node.Load+room.Load) <= max(highUtilizationRatio*meanUtilization*float64(node.ConfiguredCapacity), SignificantLoad)

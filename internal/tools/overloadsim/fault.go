@@ -224,13 +224,18 @@ func restartZone(w *world, duration time.Duration) []*node {
 	return nodes
 }
 
-func pauseZoneOnSmallLinks(w *world, duration time.Duration) []*node {
+func (w *world) computeMeanLoad() float64 {
 	var totalLoad int64
 	for _, n := range w.nodes {
 		totalLoad += n.agent.machine.Status().Load
 	}
+	return float64(totalLoad) / float64(w.nodeCount)
+}
+
+func pauseZoneOnSmallLinks(w *world, duration time.Duration) []*node {
+	meanLoad := w.computeMeanLoad()
 	for _, n := range w.nodes {
-		n.usage.maxLinkLoad = smallLinkFactor * float64(totalLoad) / float64(w.nodeCount)
+		n.usage.maxLinkLoad = smallLinkFactor * meanLoad
 	}
 	nodes := loseZone(w, 0)
 	for _, n := range nodes {

@@ -154,3 +154,25 @@ func TestCostPerAffectedClientDoesNotGrowWithTheCluster(t *testing.T) {
 		}
 	}
 }
+
+// The links end at 0.9 to 1.25 times the mean load, so about a third of them are full, and the others nearly.
+func TestNearlyFullLinksEverywhereMoveFewRooms(t *testing.T) {
+	const maxMovedShare = 0.02
+	config := getTestConfig()
+	config.nodeCount = 2 * smallNodeCount
+	roomCount := 0
+	limitLinks := func(w *world, _ time.Duration) []*node {
+		for _, s := range w.shards {
+			roomCount += len(s.rooms)
+		}
+		meanLoad := w.computeMeanLoad()
+		for _, n := range w.nodes {
+			n.usage.maxLinkLoad = (0.9 + 0.35*w.random.Float64()) * meanLoad
+		}
+		return w.nodes
+	}
+	var tables strings.Builder
+	r := runAndDescribe(&tables, config, fault{name: "small-links", inject: limitLinks}, 12)
+	assert.Empty(t, listFailedChecks(r.checkService()), tables.String())
+	assert.LessOrEqual(t, float64(len(sumSeconds(r.seconds).claims)), maxMovedShare*float64(roomCount), tables.String())
+}
