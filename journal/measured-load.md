@@ -32,3 +32,29 @@ In [the second run of the peak](peak-runs.md), short stalls made 49 of 60 nodes 
 They deferred joins, and the standbys went to the few others, so a lost zone still gave one survivor 98 rooms and another 7.
 
 A load that a node carries without shedding now raises its learned capacity at once. A standby's choice skips full partners only while they are at most half, and favors an empty one by at most 2.5 times instead of 5.
+
+## Nearly full links everywhere
+In [the third run of the peak](peak-runs.md), the steady load was 80% of the links, and 20 to 35 rooms moved every second. The first moves were right: at a tenth of the load, one host withheld 73% of its node's CPU time.
+Then each target's link filled in turn. Counted from the nodes' metrics, 12 of 60 nodes were overloaded or above 80% of their capacity 10 s before the measured phase, 27 after 10 s and about 50 from 35 s on.
+The old rule waited until half of the nodes were overloaded at the same instant, and a node that paused its shedding did not count.
+
+The 791 `reclaim` claims moved no room: an owner claimed its own room again. They are probably handovers that the target refused or never received, which the owner cancels in that way.
+92% of those before the zone's loss were on a node that had been overloaded 4 s earlier, which is a handover's timeout. The log does not name the cause.
+
+| Option | Result |
+| --- | --- |
+| A target stays below what the source carried | Not built. One starved node in a healthy cluster could move nothing |
+| The median of the learned capacities applies to all nodes | Not built. Learned capacities varied by a factor of five on one link, and a low one would keep a returned zone empty |
+| While overload is common, only nodes below 0.6× the mean get rooms | The old rule. A returned zone stops filling there, while the others still have 1.2× the mean |
+| **While a fifth of the nodes lack spare capacity, a target stays within 0.8× the source's utilization** | Chosen. Every move reduces the imbalance, so the moves end |
+
+In the model, with 30 nodes whose links end at 0.9 to 1.25 times the mean load, 80 of 420 rooms moved in 12 s, and now none does. With links from 0.75 times, half of the nodes overload at once, and the old rule moved nothing either.
+Applied to the recorded loads, the rule refuses 448 of the 758 `evacuation` moves before the zone's loss, and 61 of the 469 `rebalance` moves. That replay ignores that each refused move also spares a target. It has not run on real links.
+
+A weak node that has been emptied still gets rooms again once its learned capacity has doubled, up to 0.8× a source's load. And the nodes that overload after the first fifth get no relief, even if the other links are much faster.
+
+**Joins.** A node that shed for its link admitted one join a second per core, although most of its CPU time was spare. With learned capacities near the load, the reserve for a zone also refused every new room.
+Admission now ignores what a node has learned from a full link, because the estimate is rough and its excess costs video first. `--link-mbps` and `--link-packet-rate` still limit it. The node record has one new flag for that.
+
+**The zone's loss.** 1,196 of its rooms were claimed as `unreachable`, most of them after 1 s. The owners of 1,159 had been overloaded, and a standby without spare capacity waits 800 ms for such an owner, because a full link delays heartbeats too.
+The clients' reports arrive meanwhile. We kept that wait.

@@ -51,10 +51,14 @@ func (n *nodeEntry) listDomains() [3]failureDomain {
 	return [...]failureDomain{{"node", n.Incarnation}, {"host", n.Host}, {"zone", n.Zone}}
 }
 
-// getUsableCapacity counts an overloaded node as full.
+// getUsableCapacity counts an overloaded node as full. It ignores a link's learned limit, which is an estimate and costs video first.
 func (n *nodeEntry) getUsableCapacity() int64 {
-	if n.Overloaded {
+	switch {
+	case n.LinkLimited:
+		return n.getConfiguredCapacity()
+	case n.Overloaded:
 		return min(n.Capacity, n.Load)
+	default:
+		return n.Capacity
 	}
-	return n.Capacity
 }

@@ -26,7 +26,8 @@ type usageSampler struct {
 	loads     map[string]float64
 	usedCores float64
 	// shedShare is the part of that traffic that the node withholds.
-	shedShare float64
+	shedShare  float64
+	isLinkFull bool
 }
 
 func newUsageSampler(f *fixture) *usageSampler {
@@ -48,7 +49,7 @@ func (u *usageSampler) sampleFor(duration time.Duration) {
 		}
 		u.sample.Uptime += interval
 		u.sample.Node.CPUTime += time.Duration(u.usedCores * float64(interval))
-		u.sample.Node.IsShedding = u.shedShare > 0
+		u.sample.Node.IsShedding, u.sample.Node.IsLinkFull = u.shedShare > 0, u.shedShare > 0 && u.isLinkFull
 		u.stepAgent(u.sample)
 	}
 }
@@ -230,4 +231,45 @@ func TestLatecomerWaitsAtMostThreeSecondsAtASaturatedNode(t *testing.T) {
 	}
 	u.sampleFor(3 * time.Second)
 	require.Len(t, filterRoomInputs[replica.Attach](u.fixture), 90)
+}
+
+func TestFullLinkDelaysNoJoinAndRefusesNoRoom(t *testing.T) {
+	u := newUsageSampler(newFixture(t))
+	u.sendJoin(roomName, localNode.Name)
+	u.loads[roomName], u.usedCores, u.isLinkFull = capacity/2, 8, true
+	// The second pass has the learned capacity without the shedding.
+	for _, shedShare := range []float64{0.3, 0} {
+		u.shedShare = shedShare
+		u.stepAgent(cluster.MediaOverload{Overloaded: shedShare > 0})
+		u.sampleFor(6 * time.Second)
+		require.True(t, u.getPublishedRecord().LinkLimited)
+		require.Less(t, u.getPublishedRecord().Capacity, int64(capacity*0.6))
+		u.effects = nil
+		for index := range 40 {
+			u.sendJoinAs(fmt.Sprint("user-", index))
+		}
+		u.sendJoin(fmt.Sprint("new-", shedShare), "")
+		require.Len(t, filterRoomInputs[replica.Attach](u.fixture), 41)
+	}
+}
+
+func TestNewRoomFindsANodeWhenEveryLinkLooksFull(t *testing.T) {
+	f := newFixture(t, peerA, peerB, peerC)
+	f.createRooms(capacity)
+	record := store.NodeRecord{Load: capacity / 2, Capacity: capacity / 3, ConfiguredCapacity: capacity, Overloaded: true}
+	putRecords := func() {
+		for _, record.Node = range []store.Node{peerA, peerB, peerC} {
+			f.putNode(record)
+		}
+	}
+	putRecords()
+	f.requireError(f.sendJoin("new", ""), protocol.CodeNoCapacity)
+	record.LinkLimited = true
+	putRecords()
+	require.NotNil(t, f.getLastMessage(f.sendJoin("new", "")).Redirect)
+
+	f.putNode(store.NodeRecord{Node: peerB, Load: capacity * 6 / 10, Capacity: capacity})
+	for index := range 20 {
+		require.Equal(t, peerB.URL, f.getLastMessage(f.sendJoin(fmt.Sprint("new-", index), "")).Redirect.Node.URL)
+	}
 }

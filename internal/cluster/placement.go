@@ -23,7 +23,7 @@ func (a *Agent) placeRoom(name string, join replica.Attach) (store.Node, *protoc
 		if err := a.checkAdmission(active); err != nil {
 			return store.Node{}, err
 		}
-		nodes = preferNodes(filterNodes(nodes, hasSpareCapacity), a.leases.isCurrent, isNotStalling, isUnsuspected)
+		nodes = preferNodes(filterNodes(nodes, admitsRooms), hasSpareCapacity, a.leases.isCurrent, isNotStalling, isUnsuspected)
 	}
 	switch {
 	case join.Hello.Redirected && slices.ContainsFunc(nodes, a.isSelf):
@@ -56,10 +56,14 @@ func hasSpareCapacity(node *nodeEntry) bool {
 	return !node.Overloaded && node.Load < node.Capacity
 }
 
+func admitsRooms(node *nodeEntry) bool {
+	return node.Load < node.getUsableCapacity()
+}
+
 // checkAdmission refuses a new room if the cluster's load would not fit after the failure of the largest
 // node, host or zone. A single node has no failover to reserve capacity for.
 func (a *Agent) checkAdmission(active []*nodeEntry) *protocol.Error {
-	if len(active) > 0 && !slices.ContainsFunc(active, hasSpareCapacity) {
+	if len(active) > 0 && !slices.ContainsFunc(active, admitsRooms) {
 		return protocol.Errorf(protocol.CodeNoCapacity, "cluster has no capacity for a new room: every node is full or overloaded")
 	}
 	if len(active) < 2 {

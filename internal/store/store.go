@@ -155,6 +155,8 @@ type NodeRecord struct {
 	ConfiguredCapacity int64
 	// Overloaded tells that the node's measured utilization is too high for more rooms.
 	Overloaded bool
+	// LinkLimited tells that a full network link is the cause of Overloaded, or that Capacity was learned from one.
+	LinkLimited bool
 	// Stalling tells that the node has recently stopped running several times, or has work that is stuck.
 	Stalling bool
 	// Host and Zone name what the node may fail together with. Either may be empty.

@@ -51,6 +51,8 @@ type NodeSample struct {
 	Cores float64
 	// IsShedding tells that the media engine withholds packets for lack of CPU time or of link capacity.
 	IsShedding bool
+	// IsLinkFull tells that the link is the cause of that.
+	IsLinkFull bool
 	// DeliveredPacketRate is the number of packets a second that reach the subscribers while the link is confirmed as full, or 0.
 	DeliveredPacketRate float64
 }
@@ -62,7 +64,9 @@ type Meter struct {
 	// window has the capacity that each of the last samples has shown.
 	window   []float64
 	capacity int64
-	// spareCores is the usable CPU time per second that the last sample left unused. It is 0 while the node sheds.
+	// admissionCapacity limits joins and new rooms. It is capacity without a limit that was learned from a full link.
+	admissionCapacity int64
+	// spareCores is the usable CPU time per second that the last sample left unused. It is 0 while the node sheds for lack of it.
 	spareCores float64
 
 	sheddingDuration time.Duration
@@ -70,11 +74,12 @@ type Meter struct {
 	// the highest one of that overload, because shedding outlasts its cause. Both are 0 if the node has never shed.
 	carriedLoad, learnedLoad float64
 	learnedAge               time.Duration
+	isLearnedFromLink        bool
 }
 
 // NewMeter returns the Meter of a process whose counters are 0.
 func NewMeter(limits Limits) *Meter {
-	return &Meter{limits: limits, capacity: limits.Capacity, spareCores: math.Inf(1)}
+	return &Meter{limits: limits, capacity: limits.Capacity, admissionCapacity: limits.Capacity, spareCores: math.Inf(1)}
 }
 
 // HasSample reports whether RecordSample has been called.
@@ -83,21 +88,26 @@ func (m *Meter) HasSample() bool { return len(m.window) > 0 }
 // GetCapacity returns the load that the node can carry. It is at least 1.
 func (m *Meter) GetCapacity() int64 { return m.capacity }
 
-// IsSaturated reports whether a node with load must take no new room, even a pinned one.
-func (m *Meter) IsSaturated(load int64) bool {
-	return m.isExhausted(load) || m.spareCores == 0 && float64(load) >= minCapacityShare*float64(m.limits.Capacity)
+// IsLinkLimited reports whether the node sheds media for a full link, or has learned its capacity from that and does not shed now.
+func (m *Meter) IsLinkLimited() bool {
+	return m.previous.IsLinkFull || !m.previous.IsShedding && m.capacity < m.admissionCapacity
 }
 
-// isExhausted reports whether load reaches a capacity that the node's resources limit, and not Limits.Capacity.
-func (m *Meter) isExhausted(load int64) bool {
-	return m.capacity < m.limits.Capacity && load >= m.capacity
+// IsSaturated reports whether a node with load must take no new room, even a pinned one.
+func (m *Meter) IsSaturated(load int64) bool {
+	return m.isExhausted(load, m.admissionCapacity) || m.spareCores == 0 && float64(load) >= minCapacityShare*float64(m.limits.Capacity)
+}
+
+// isExhausted reports whether load reaches capacity, if the node's resources limit that, and not Limits.Capacity.
+func (m *Meter) isExhausted(load, capacity int64) bool {
+	return capacity < m.limits.Capacity && load >= capacity
 }
 
 // GetJoinLimit returns the rate and the burst of joins that a node with load can serve beside its running rooms.
 func (m *Meter) GetJoinLimit(load int64) JoinLimit {
 	spareCores := m.spareCores
-	if m.capacity < m.limits.Capacity {
-		spareCores = min(spareCores, float64(m.capacity-load)/LoadPerCore)
+	if m.admissionCapacity < m.limits.Capacity {
+		spareCores = min(spareCores, float64(m.admissionCapacity-load)/LoadPerCore)
 	}
 	rate := spareCores / joinCost
 	if float64(load) < minCapacityShare*float64(m.limits.Capacity) {
@@ -111,7 +121,7 @@ func (m *Meter) GetExcessLoad(load int64) int64 {
 	switch {
 	case m.sheddingDuration >= minSheddingDuration:
 		return max(load-min(int64(m.carriedLoad), m.capacity), 0)
-	case m.isExhausted(load):
+	case m.isExhausted(load, m.capacity):
 		return load - m.capacity
 	default:
 		return 0
@@ -122,7 +132,7 @@ func (m *Meter) GetExcessLoad(load int64) int64 {
 func (m *Meter) RecordSample(sample NodeSample, elapsed time.Duration, load int64) {
 	traffic := computeRates(m.previous.Traffic, sample.Traffic, elapsed)
 	spareCores := usableCPUShare*sample.Cores - float64(sample.CPUTime-m.previous.CPUTime)/float64(elapsed)
-	if m.previous, m.spareCores = sample, max(spareCores, 0); sample.IsShedding {
+	if m.previous, m.spareCores = sample, max(spareCores, 0); sample.IsShedding && !sample.IsLinkFull {
 		m.spareCores = 0
 	}
 	m.learnFromShedding(sample, traffic, elapsed, float64(load))
@@ -131,12 +141,16 @@ func (m *Meter) RecordSample(sample NodeSample, elapsed time.Duration, load int6
 	minCapacity := minCapacityShare * maxCapacity
 	shown := min(max(float64(load)+spareCores*LoadPerCore, minCapacity), m.computeLinkCapacity(traffic.addShedPackets(), float64(load)))
 	m.window = append(m.window[max(len(m.window)+1-windowLength, 0):], shown)
-	capacity := min(maxCapacity, slices.Max(m.window))
+	measuredCapacity := min(maxCapacity, slices.Max(m.window))
+	capacity := measuredCapacity
 	if m.learnedLoad > 0 {
 		capacity = min(capacity, max(m.learnedLoad, minCapacity)*math.Exp2(max(float64(m.learnedAge)/float64(learnedDuration)-1, 0)))
 	}
 	if capacity == maxCapacity || math.Abs(capacity-float64(m.capacity)) >= minChangeRatio*float64(m.capacity) {
 		m.capacity = max(int64(capacity), 1)
+	}
+	if m.admissionCapacity = m.capacity; m.isLearnedFromLink && capacity < measuredCapacity {
+		m.admissionCapacity = int64(measuredCapacity)
 	}
 }
 
@@ -163,7 +177,7 @@ func (m *Meter) learnFromShedding(sample NodeSample, traffic rates, elapsed time
 	if m.carriedLoad = max(usableShare*carriedLoad, 1); m.learnedAge > elapsed || m.carriedLoad > m.learnedLoad {
 		m.learnedLoad = m.carriedLoad
 	}
-	m.learnedAge = 0
+	m.learnedAge, m.isLearnedFromLink = 0, sample.IsLinkFull
 }
 
 // computeLinkCapacity returns the load at which traffic like demand reaches one of the configured limits of the link.

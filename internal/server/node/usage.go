@@ -28,7 +28,7 @@ func (n *node) sampleUsage() {
 			Traffic: convertUsage(n.engine.GetUsage()), IsShedding: status.Cause != overload.None,
 		}}
 		if status.Cause == overload.Link {
-			sample.Node.DeliveredPacketRate = status.LinkPacketRate
+			sample.Node.IsLinkFull, sample.Node.DeliveredPacketRate = true, status.LinkPacketRate
 		}
 		for _, value := range n.roomDrivers.Range {
 			driver := value.(*roomDriver)

@@ -144,6 +144,7 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		PeerSocket:         socketid.ID{Machine: record.MachineId, Boot: record.BootId, Address: record.SocketAddress, Lock: record.SocketLock},
 		DrainingRoomCount:  record.DrainingRoomCount,
 		HasFormerNodes:     record.HasFormerNodes,
+		LinkLimited:        record.LinkLimited,
 	}
 	if node.Swept {
 		node.SweepRevision = entry.ModRevision

@@ -218,7 +218,7 @@ func testRoomNamesAreIndependent(t *testing.T, s store.Store) {
 }
 
 func testNodeRemoval(t *testing.T, s store.Store) {
-	record := store.NodeRecord{Node: NewNode(t.Name()), Version: "v1", Draining: true, Load: 7, Capacity: 9, Overloaded: true, Stalling: true, Host: "h", Zone: "z"}
+	record := store.NodeRecord{Node: NewNode(t.Name()), Version: "v1", Draining: true, Load: 7, Capacity: 9, Overloaded: true, LinkLimited: true, Stalling: true, Host: "h", Zone: "z"}
 	require.NoError(t, s.PutNode(t.Context(), record))
 	firstRevision := renewLease(t, s, t.Name())
 	revision := renewLease(t, s, t.Name())

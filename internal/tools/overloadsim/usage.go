@@ -52,6 +52,7 @@ func (n *node) sampleUsage() {
 	u.sample.Uptime += interval
 	u.sample.Node.CPUTime += time.Duration(mediaTime) + n.takeBusyTime()
 	u.sample.Node.Cores, u.sample.Node.IsShedding = n.cores+mediaCores, share < 1
+	u.sample.Node.IsLinkFull = u.linkShare < min(u.cpuShare, 1)
 	n.agent.deliverInput(u.sample)
 	if share < 1 {
 		n.counts.events[overloadedSamples]++

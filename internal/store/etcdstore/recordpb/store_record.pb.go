@@ -307,6 +307,7 @@ type Node struct {
 	ReadsReports       bool   `protobuf:"varint,30,opt,name=reads_reports,json=readsReports,proto3" json:"reads_reports,omitempty"`
 	MediaAddresses     string `protobuf:"bytes,40,opt,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
 	ConfiguredCapacity int64  `protobuf:"varint,41,opt,name=configured_capacity,json=configuredCapacity,proto3" json:"configured_capacity,omitempty"`
+	LinkLimited        bool   `protobuf:"varint,42,opt,name=link_limited,json=linkLimited,proto3" json:"link_limited,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -507,6 +508,13 @@ func (x *Node) GetConfiguredCapacity() int64 {
 		return x.ConfiguredCapacity
 	}
 	return 0
+}
+
+func (x *Node) GetLinkLimited() bool {
+	if x != nil {
+		return x.LinkLimited
+	}
+	return false
 }
 
 type Report struct {
@@ -721,7 +729,7 @@ const file_store_record_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xa6\x06\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xc9\x06\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -752,7 +760,8 @@ const file_store_record_proto_rawDesc = "" +
 	"\x10has_former_nodes\x18\x16 \x01(\bR\x0ehasFormerNodes\x12#\n" +
 	"\rreads_reports\x18\x1e \x01(\bR\freadsReports\x12'\n" +
 	"\x0fmedia_addresses\x18( \x01(\tR\x0emediaAddresses\x12/\n" +
-	"\x13configured_capacity\x18) \x01(\x03R\x12configuredCapacity\"4\n" +
+	"\x13configured_capacity\x18) \x01(\x03R\x12configuredCapacity\x12!\n" +
+	"\flink_limited\x18* \x01(\bR\vlinkLimited\"4\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"{\n" +
