@@ -51,6 +51,9 @@ The 791 `reclaim` claims moved no room: an owner claimed its own room again. The
 In the model, with 30 nodes whose links end at 0.9 to 1.25 times the mean load, 80 of 420 rooms moved in 12 s, and now none does. With links from 0.75 times, half of the nodes overload at once, and the old rule moved nothing either.
 Applied to the recorded loads, the rule refuses 448 of the 758 `evacuation` moves before the zone's loss, and 61 of the 469 `rebalance` moves. That replay ignores that each refused move also spares a target. It has not run on real links.
 
+The model's `small-links-zone-pause` then failed: several sources chose one returned node at once, and it checked its load without the arriving room. It now counts that room. Of six seeds, two failed before both changes and one still does,
+with a node that remains overloaded. In the case that we traced, all of its rooms had just moved and had to stay for 30 s.
+
 A weak node that has been emptied still gets rooms again once its learned capacity has doubled, up to 0.8× a source's load. And the nodes that overload after the first fifth get no relief, even if the other links are much faster.
 
 **Joins.** A node that shed for its link admitted one join a second per core, although most of its CPU time was spare. With learned capacities near the load, the reserve for a zone also refused every new room.

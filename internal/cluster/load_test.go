@@ -131,9 +131,8 @@ func TestNodeThatShedsHandsOverEvenPinnedRooms(t *testing.T) {
 	require.InEpsilon(t, capacity/4, u.getPublishedRecord().Capacity, 0.01)
 }
 
-func TestTargetClaimsOnlyTheRoomsThatFitItsCapacity(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.createRooms(capacity - 150)
+// offerRooms asks the node to take 10 rooms of peerA, and returns the number that it claims.
+func offerRooms(t *testing.T, f *fixture, reason store.ClaimReason) int {
 	var ids []cluster.RoomID
 	for index := range 10 {
 		result, err := f.store.Claim(t.Context(), store.Claim{Room: fmt.Sprint("other-", index), Owner: peerA, Reason: store.ClaimCreate})
@@ -141,8 +140,22 @@ func TestTargetClaimsOnlyTheRoomsThatFitItsCapacity(t *testing.T) {
 		ids = append(ids, cluster.RoomID{Name: result.Ownership.Room, Epoch: result.Ownership.Epoch})
 	}
 	f.stepAgent()
-	f.stepAgent(cluster.Handover{Rooms: ids, Reason: store.ClaimEvacuation})
-	require.Equal(t, 3, f.countClaims(store.ClaimEvacuation))
+	f.stepAgent(cluster.Handover{Rooms: ids, Reason: reason})
+	return f.countClaims(reason)
+}
+
+func TestTargetClaimsOnlyTheRoomsThatFitItsCapacity(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.createRooms(capacity - 150)
+	require.Equal(t, 3, offerRooms(t, f, store.ClaimEvacuation))
+}
+
+func TestTargetRefusesRebalancingThatEndsFarAboveTheMean(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.createRooms(120)
+	f.putNode(store.NodeRecord{Node: peerA, Load: 80})
+	f.advanceTime(2 * time.Second)
+	require.Zero(t, offerRooms(t, f, store.ClaimRebalance))
 }
 
 func TestSaturatedNodeAdmitsResumesAtOnceJoinsAtAPaceAndNoNewRoom(t *testing.T) {

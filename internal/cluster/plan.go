@@ -15,7 +15,8 @@ const (
 	// drainRebalanceDelay follows the start of a peer's drain. It outlasts one step of a rolling restart,
 	// whose next drain fills the restarted node anyway.
 	drainRebalanceDelay = 20 * time.Second
-	// A node above maxAcceptedUtilizationRatio times the mean utilization refuses rebalancing. One sender's rooms stay below that.
+	// A node above the mean utilization refuses rebalancing that would take it above maxAcceptedUtilizationRatio times that.
+	// One sender alone stops at the mean.
 	maxAcceptedUtilizationRatio = 1.3
 	// roomMoveInterval is the least time from a room's move, or an attempt, until the planner moves it for its load.
 	roomMoveInterval = 30 * time.Second
@@ -82,6 +83,7 @@ func (a *Agent) acceptsMove(name string, reason store.ClaimReason) bool {
 		return true
 	}
 	totalLoad, totalCapacity := sumLoadAndCapacity(a.listActiveNodes())
-	isNearMean := float64(a.load+a.pendingLoad)*float64(totalCapacity) <= maxAcceptedUtilizationRatio*float64(totalLoad)*float64(a.config.Capacity)
+	load, meanLoad := float64(a.load+a.pendingLoad), float64(totalLoad)*float64(a.config.Capacity)/float64(max(totalCapacity, 1))
+	isNearMean := load <= meanLoad || load+float64(a.predictRoomLoad(name)) <= maxAcceptedUtilizationRatio*meanLoad
 	return a.describeTakeover(name).Fits() && (isNearMean || reason == store.ClaimEvacuation)
 }
