@@ -49,10 +49,37 @@ All but the first are from a shared machine, with `rsfu load run` or `overloadsi
 - A starved client alternates between a tunnel and the owner, and each change replaced its transport. It now keeps one whose packets reach the owner.
 - In a zone loss with 45,000 people on 60 machines, three owners with full links sent about 570 clients to relays in 45 s, over those same links. An overloaded owner now waits for 6 s.
 
+## Relays on full links
+
+In the [third run of the peak](peak-runs.md), links were 80% full before any fault. After a zone's loss, owners tunneled 365 clients a second, discarded 8,339 transports and relayed 200,000 packets a second over those links.
+The wait of 6 s did not prevent it. It ended 3 s after an overload, did not cover transports, and bounded no rate. An owner that sheds media alternates between both states, so most events fell between two overloads:
+
+| Time since the owner last shed media | 0 s | Up to 3 s | Up to 10 s | Up to 30 s | Count |
+| --- | --- | --- | --- | --- | --- |
+| Transports discarded, while the generators ran | 32% | 46% | 70% | 92% | 6,389 |
+| Tunnels, in the 35 s from the zone's loss | 42% | 66% | 95% | 98% | 8,482 |
+| `unreachable` moves, without those in the 5 s after the zone's loss and most of those of two paused nodes | 29% | 53% | 76% | 96% | 3,286 |
+
+**The moves.** The log has one reason for all of their triggers. Of the 1,196 just after the zone's loss, nearly all previous owners learned of the move 14 s later, so they were the paused ones.
+Later, the previous owner learned of it within 42 ms (p90), so it ran and had the store, and 98% of the targets were not overloaded. That leaves the triggers that check their target: a probe that takes 500 ms,
+probes that fail for 1.5 s, and the move of a mostly relayed room. Each is a result of packet loss, and the data does not tell them apart. Overload excused an owner only for a large or unmeasured room.
+
+| Option | Decision |
+| --- | --- |
+| One budget whatever the cause | Rejected. The storm was 6 tunnels a second per node, so a useful rate is below 1. A school with 250 blocked clients would then wait for minutes at a healthy node |
+| No relay during an overload | Rejected. A client that is really cut off would have no media for as long as it lasts |
+| No move for late probes from any recently overloaded owner | Rejected. In the model's `starved-node`, 314 client-seconds lacked media, against 59. With an exception for a lease that is 400 ms late, 130 to 167 did, in four seeds |
+| Until 30 s after an overload: a budget, no planned move, and no move for late probes if many nodes share the overload | Chosen. 60 overloaded nodes grant 20 relays a second, against about 500 |
+
+Only unit tests drive these rules. The model's full links lose no client's packets, and no peak has run with them.
+
+The move budget allows about 25 moves a second at that size, and there were 50 to 70. A likely cause: it forgives debt, and every node may spend the same token until the first claim commits.
+
 ## Left to do
 
 - 80 clients with a third of the CPU time that they need do not recover from a network switch until that ends. That was so before, with 19 moves, but more of their media continued: now their silent transports are replaced. Whether a client's packets reach its standby would tell it from a blocked path.
 - The return to the owner replaces the transport, which costs a gap. ICE could select the direct candidate on the same transport, but the Go SDK never leaves a working address.
 - A tunnel on the standby link itself would save two round trips.
-- The overload model's heartbeats never tell of a silent media port, so only the simulator drives the early takeover. Neither drives the wait of an overloaded owner.
+- The overload model's heartbeats never tell of a silent media port, so only the simulator drives the early takeover.
+- 3,492 more transports were discarded in that run because an offer had no answer within 3 s. The budget does not cover those.
 - A signed ufrag stays valid while its owner runs, so a participant who collects 128 of them, and has 4,096 source addresses, can occupy all flows of a relay. It should expire.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -159,6 +160,9 @@ func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesCha
 		if target[record.Incarnation] == nil {
 			target[record.Incarnation] = newNodeEntry(record, now)
 			target[record.Incarnation].firstSeenRevision = update.Revision
+		}
+		if node := target[record.Incarnation]; node.Overloaded {
+			node.overloadHoldUntil = now + reachability.OverloadHoldDuration
 		}
 		target[record.Incarnation].NodeRecord, d.sweepRevision = record, max(d.sweepRevision, record.SweepRevision)
 	}

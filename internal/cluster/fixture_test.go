@@ -46,6 +46,8 @@ type fixture struct {
 	renewingPeers []store.Node
 	probeOutcome  cluster.ProbeOutcome
 	probeReply    *reachability.Reply
+	// dropsProbes leaves every probe in flight.
+	dropsProbes bool
 	// renewalsFail drops the renewals of localNode.
 	renewalsFail bool
 	// readsFail drops its reads of owner records.
@@ -143,6 +145,9 @@ func (f *fixture) executeEffect(effect cluster.Effect) cluster.Input {
 		}
 		return f.answerFeed(effect)
 	case cluster.SendProbe:
+		if f.dropsProbes {
+			return nil
+		}
 		return cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: f.probeOutcome, Reply: f.probeReply}
 	case cluster.SendExchange:
 		if outcome, found := f.exchangeOutcomes[effect.Target]; found {

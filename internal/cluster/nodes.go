@@ -31,6 +31,8 @@ type nodeEntry struct {
 	lateSince time.Duration
 	// isHeard is the value of the last NodeHeard.
 	isHeard bool
+	// overloadHoldUntil is reachability.OverloadHoldDuration after the replacement of the last record with Overloaded.
+	overloadHoldUntil time.Duration
 	// needsVotedRooms tells that the node's last vote lacked ExchangeReply.HasAllChanges, so a request must name the rooms.
 	needsVotedRooms bool
 }

@@ -84,13 +84,13 @@ func (a *Agent) evacuateStutteringOwners() {
 
 // shouldReplaceSilentOwner takes a room in which most clients have reported since reportedAt that they receive nothing
 // from the owner in entry. A running owner must confirm that it has heard no client at all since before that, or be as slow
-// for this node. Otherwise the cause is at these clients, which need a relay or only time.
+// for this node without a common overload. Otherwise the cause is at these clients, which need a relay or only time.
 func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportedAt time.Duration) bool {
 	if !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return true
 	}
 	owner := a.suspects[entry.Owner.Incarnation]
-	if owner.isSlow(a.uptime) {
+	if owner.isSlow(a.uptime) && !a.mayLoseProbes(owner) {
 		return a.uptime-reportedAt >= silenceConfirmationDelay && a.tryOptionalClaim(entry.Room)
 	}
 	if !owner.isAnswering || owner.silentSince > min(reportedAt, owner.aliveAt)-reachability.NodeSilenceTimeout {

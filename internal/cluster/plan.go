@@ -49,13 +49,14 @@ func (a *Agent) planMoves() {
 	for index, node := range a.peers {
 		snapshot.Peers[index] = describeNode(node)
 	}
+	mayMoveRelayed := !a.degraded && !published.wasRecentlyOverloaded(a.uptime)
 	for name, running := range a.running {
 		room := planner.Room{
 			Name: name, Load: running.load, ParticipantCount: running.size.ParticipantCount, IsMoving: a.moves[name] != nil || a.uptime < running.claimDeadline,
 			StandbyID: getPeerID(running.standbyURL), HasMoved: a.uptime < a.replicas[name].settlesAt, WasTried: a.uptime < running.movableAt,
 			PrefersToStay: running.pinned || running.size.ReconnectingCount > 0,
 		}
-		if since, isRelayed := a.relays.relayedSince[name]; isRelayed && a.uptime-since >= relayedMoveDelay && !a.degraded && running.size.ReconnectingCount == 0 {
+		if since, isRelayed := a.relays.relayedSince[name]; isRelayed && a.uptime-since >= relayedMoveDelay && mayMoveRelayed && running.size.ReconnectingCount == 0 {
 			room.IsRelayed, room.RelayID = true, getPeerID(running.size.RelayURL)
 		}
 		snapshot.Rooms = append(snapshot.Rooms, room)

@@ -70,6 +70,26 @@ func (r *relayState) recordRoomSize(now time.Duration, name string, size replica
 	}
 }
 
+// wasRecentlyOverloaded reports whether packet loss explains why clients or probes do not reach the node. n may be nil.
+func (n *nodeEntry) wasRecentlyOverloaded(now time.Duration) bool {
+	return n != nil && (n.Overloaded || now < n.overloadHoldUntil)
+}
+
+// mayLoseProbes reports whether an overload that owner shares with many nodes explains its late probes, which a move
+// would not cure. It does not if the owner's heartbeats tell that its media port is silent.
+func (a *Agent) mayLoseProbes(owner *suspect) bool {
+	nodes, overloadedCount := a.directory.nodes, 0
+	if !nodes[owner.node.Incarnation].wasRecentlyOverloaded(a.uptime) || a.uptime < owner.cutOff.watchedUntil {
+		return false
+	}
+	for _, node := range nodes {
+		if node.wasRecentlyOverloaded(a.uptime) {
+			overloadedCount++
+		}
+	}
+	return overloadedCount > max(1, len(nodes)/commonLatenessDivisor)
+}
+
 // tunnelIfUnheard tunnels held if owner has named its session. A connection passes at most one tunnel.
 func (a *Agent) tunnelIfUnheard(owner store.Node, held *heldHello) (isTunneled bool) {
 	suspect := a.suspects[owner.Incarnation]

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/health"
 	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
@@ -102,4 +103,68 @@ func TestMostlyRelayedRoomGetsOnePlannedMove(t *testing.T) {
 	f.advanceTime(2 * time.Second)
 	f.stepAgent(buildPrepared(id, peerB))
 	f.requireHandoverRequest(id, peerB, store.ClaimUnreachable)
+}
+
+func TestRecentlyOverloadedOwnerKeepsAMostlyRelayedRoom(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	id := f.createRooms(1)[0]
+	for _, isOverloaded := range []bool{true, false} {
+		f.stepAgent(cluster.MediaOverload{Overloaded: isOverloaded})
+		f.advanceTime(2 * time.Second)
+	}
+	f.setRoomSize(id, replica.Size{RelayURL: peerB.URL})
+	f.advanceTime(27 * time.Second)
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
+	f.advanceTime(4 * time.Second)
+	require.Len(t, filterRoomInputs[replica.PrepareHandover](f), 1)
+}
+
+// newOverloadedOwnerFixture is the standby of peerA, which sends heartbeats. The overload of the nodes in overloaded has just ended.
+func newOverloadedOwnerFixture(t *testing.T, overloaded ...store.Node) (*fixture, cluster.RoomID) {
+	f := newFixture(t, peerA, peerB)
+	id := f.becomeStandby(roomName, peerA)
+	f.stepAgent(cluster.NodeHeard{Incarnation: peerA.Incarnation, IsHeard: true})
+	for _, isOverloaded := range []bool{true, false} {
+		for _, node := range overloaded {
+			f.putNode(store.NodeRecord{Node: node, ReadsReports: true, Overloaded: isOverloaded})
+		}
+		f.advanceTime(time.Second)
+	}
+	return f, id
+}
+
+func TestLateProbesAmongRecentlyOverloadedNodesMoveNoRoom(t *testing.T) {
+	f, id := newOverloadedOwnerFixture(t, peerA, peerB)
+	f.dropsProbes = true
+	f.sendReport(id, silenceReport)
+	f.advanceTime(4 * time.Second)
+	f.requireNoClaim()
+	require.NotEmpty(t, filterEffects[cluster.PutReports](f), "the sessions do not expire")
+}
+
+func TestRecentlyOverloadedOwnerThatNoClientReachesLosesItsRoom(t *testing.T) {
+	t.Run("it says so", func(t *testing.T) {
+		f, id := newOverloadedOwnerFixture(t, peerA, peerB)
+		f.probeReply = &reachability.Reply{NodeSilence: time.Second}
+		f.sendReport(id, silenceReport)
+		f.advanceTime(400 * time.Millisecond)
+		f.requireClaim(store.ClaimUnreachable)
+	})
+	t.Run("it alone is overloaded, and late with its probes", func(t *testing.T) {
+		f, id := newOverloadedOwnerFixture(t, peerA)
+		f.dropsProbes = true
+		f.sendReport(id, silenceReport)
+		f.advanceTime(time.Second)
+		f.requireClaim(store.ClaimUnreachable)
+	})
+	t.Run("only its heartbeats say so", func(t *testing.T) {
+		f, id := newOverloadedOwnerFixture(t, peerA, peerB)
+		f.dropsProbes = true
+		f.sendReport(id, silenceReport)
+		for range 600 * time.Millisecond / tick {
+			f.stepAgent(cluster.NodeLate{Incarnation: peerA.Incarnation, Silence: health.LateTimeout, IsMediaSilent: true})
+			f.advanceTime(tick)
+		}
+		f.requireClaim(store.ClaimUnreachable)
+	})
 }

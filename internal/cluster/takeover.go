@@ -155,7 +155,7 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 	if lapse := a.leases.findLapse(entry.Owner.Incarnation, leaseTimeout); lapse != nil && !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return a.buildClaim(previous, store.ClaimLapse, lapse)
 	}
-	if a.wouldReverseMove(entry) || !a.tryOptionalClaim(entry.Room) {
+	if a.wouldReverseMove(entry) || a.mayLoseProbes(suspect) || !a.tryOptionalClaim(entry.Room) {
 		return nil
 	}
 	return a.buildClaim(previous, store.ClaimUnreachable, nil)

@@ -11,6 +11,8 @@ import (
 	"maps"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -33,6 +35,12 @@ const (
 	// overloadDelay is the least wait and silence within slowClientTimeout of an overload. A full link loses the client's own
 	// packets, and a relay would use the same link.
 	overloadDelay = 2 * slowClientTimeout
+	// OverloadHoldDuration is how long after an overload a node's clients more likely lose packets than lack a path.
+	// A node that sheds media alternates between both states, and its link stays nearly full in between.
+	OverloadHoldDuration = 30 * time.Second
+	// Within OverloadHoldDuration, the node grants overloadGrantBurst relays at once, and then one per overloadGrantInterval.
+	overloadGrantBurst    = 4
+	overloadGrantInterval = 3 * time.Second
 	// reportGap ends a client's wait. It exceeds the time in which a client replaces its Hello.
 	reportGap = 1500 * time.Millisecond
 )
@@ -49,6 +57,8 @@ type Reply struct {
 type Monitor struct {
 	sessions                                          map[room.SecretHash]sessionRecord
 	heardAt, handshakeLateAt, overloadedAt, trimmedAt time.Time
+	// overloadGrants is nil until the first overload.
+	overloadGrants *rate.Limiter
 }
 
 type sessionRecord struct {
@@ -56,13 +66,15 @@ type sessionRecord struct {
 	heardAt, packetAt time.Time
 	// Other nodes have reported the session from waitingSince to reportedAt.
 	waitingSince, reportedAt time.Time
+	// isGranted tells that the session has been granted a relay since waitingSince and heardAt.
+	isGranted bool
 }
 
 // RecordMessage takes a message of the session with hash. isTunneled tells that another node has relayed it.
 func (m *Monitor) RecordMessage(now time.Time, hash room.SecretHash, isTunneled bool) {
 	m.trimSessions(now)
 	record := m.sessions[hash]
-	record.heardAt = now
+	record.heardAt, record.isGranted = now, false
 	if m.sessions[hash] = record; !isTunneled {
 		m.heardAt = now
 	}
@@ -89,7 +101,17 @@ func (m *Monitor) RecordLateHandshake(now time.Time) {
 }
 
 // RecordOverload notes that the node withholds media for lack of CPU time or bandwidth.
-func (m *Monitor) RecordOverload(now time.Time) { m.overloadedAt = now }
+func (m *Monitor) RecordOverload(now time.Time) {
+	if m.overloadedAt = now; m.overloadGrants == nil {
+		m.overloadGrants = rate.NewLimiter(rate.Every(overloadGrantInterval), overloadGrantBurst)
+	}
+}
+
+// TryGrantRelay reports whether one more client may get a tunnel or a transport with relays, and charges the budget if so.
+// Only a recently overloaded node limits that, because relayed media and its handshakes add to the load of the same link.
+func (m *Monitor) TryGrantRelay(now time.Time) bool {
+	return now.Sub(m.overloadedAt) >= OverloadHoldDuration || m.overloadGrants.AllowN(now, 1)
+}
 
 // AnswerProbe takes the sessions that wait at the probe's sender.
 func (m *Monitor) AnswerProbe(now time.Time, waiting []room.SecretHash) Reply {
@@ -98,14 +120,15 @@ func (m *Monitor) AnswerProbe(now time.Time, waiting []room.SecretHash) Reply {
 	for _, hash := range waiting {
 		record := m.sessions[hash]
 		if now.Sub(record.reportedAt) >= reportGap {
-			record.waitingSince = now
+			record.waitingSince, record.isGranted = now, false
 		}
 		record.reportedAt = now
 		isPostponed := now.Sub(m.handshakeLateAt) < dialDelay ||
 			now.Sub(m.overloadedAt) < slowClientTimeout && min(now.Sub(record.heardAt), now.Sub(record.waitingSince)) < overloadDelay
-		if m.sessions[hash] = record; record.needsRelay(now, reply.NodeSilence) && !isPostponed {
-			reply.Unheard = append(reply.Unheard, hash)
+		if record.needsRelay(now, reply.NodeSilence) && !isPostponed && (record.isGranted || m.TryGrantRelay(now)) {
+			record.isGranted, reply.Unheard = true, append(reply.Unheard, hash)
 		}
+		m.sessions[hash] = record
 	}
 	return reply
 }

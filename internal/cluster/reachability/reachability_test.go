@@ -72,3 +72,33 @@ func TestTunneledMessageCountsOnlyForItsSession(t *testing.T) {
 		require.Equal(t, reachability.Reply{NodeSilence: offset}, monitor.AnswerProbe(start.Add(offset), []room.SecretHash{alice}))
 	}
 }
+
+func TestRecentlyOverloadedNodeGrantsFewRelays(t *testing.T) {
+	var monitor reachability.Monitor
+	waiting := make([]room.SecretHash, 200)
+	for index := range waiting {
+		waiting[index][0] = byte(index)
+	}
+	monitor.RecordOverload(start)
+	unheardCounts := map[time.Duration]int{}
+	for offset := step; offset <= 30*time.Second; offset += step {
+		monitor.RecordDatagram(start.Add(offset))
+		unheardCounts[offset] = len(monitor.AnswerProbe(start.Add(offset), waiting).Unheard)
+	}
+	require.Equal(t, 4, unheardCounts[4*time.Second], "a repeated report is charged once")
+	require.Equal(t, 12, unheardCounts[29*time.Second])
+	require.Equal(t, len(waiting), unheardCounts[30*time.Second])
+}
+
+func TestTunnelsAndTransportsShareOneBudget(t *testing.T) {
+	var monitor reachability.Monitor
+	monitor.RecordOverload(start)
+	now := start.Add(10 * time.Second)
+	monitor.AnswerProbe(now.Add(-2*time.Second), []room.SecretHash{alice})
+	monitor.AnswerProbe(now.Add(-time.Second), []room.SecretHash{alice})
+	require.Len(t, monitor.AnswerProbe(now, []room.SecretHash{alice}).Unheard, 1)
+	for range 3 {
+		require.True(t, monitor.TryGrantRelay(now))
+	}
+	require.False(t, monitor.TryGrantRelay(now))
+}

@@ -134,7 +134,7 @@ func (w *writer) replaceSilentTransports(elapsed time.Duration) {
 		} else if w.uptime-session.mediaReceivedAt < trailingMediaDuration {
 			session.downlinkSilentFor += elapsed
 		}
-		if w.needsRelay(session) {
+		if w.needsRelay(session) && (w.config.TryGrantRelay == nil || w.config.TryGrantRelay()) {
 			if !session.relaySearch.isActive {
 				session.relaySearch = relaySearch{isActive: true, nextIndex: w.config.Random.IntN(1 << 30)}
 			}

@@ -189,3 +189,16 @@ func TestRelayThatHasRestartedAtAnotherMediaAddressGetsANewTransport(t *testing.
 	require.EqualValues(t, 2, alice.welcome.TransportID)
 	f.requirePorts(alice, 9, ownPort)
 }
+
+func TestSilentTransportStaysUntilTheNodeGrantsARelay(t *testing.T) {
+	f, isGranted := newFixture(t), false
+	f.startOwner(replica.Config{TryGrantRelay: func() bool { return isGranted }})
+	f.relays = []replica.Relay{buildRelay(1)}
+	alice := f.joinRoom("alice")
+	f.advanceTime(time.Minute)
+	require.Empty(t, alice.errorCode)
+
+	isGranted = true
+	f.advanceTime(tick)
+	require.Equal(t, protocol.CodeTransportFailed, alice.errorCode)
+}

@@ -40,6 +40,9 @@ type Config struct {
 	Webhooks      bool
 	WebhookFilter room.WebhookFilter
 	Endpoint      MediaEndpoint
+	// TryGrantRelay reports whether the node's budget allows the replacement of a silent transport, and charges it if so.
+	// Nil allows all.
+	TryGrantRelay func() bool
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
 	Random *rand.Rand
 }

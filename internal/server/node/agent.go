@@ -7,6 +7,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster/storecall"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
+	"github.com/wovenleaf/rsfu/internal/rtc/overload"
 	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -50,6 +51,9 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 				isOverloaded = current
 				n.logger.Info("media load changed", "overloaded", current)
 				n.sendToAgent(cluster.MediaOverload{Overloaded: current})
+			}
+			if n.engine.GetOverload().Cause != overload.None {
+				n.relay.recordOverload()
 			}
 			if n.handshakes.TakeLateness() {
 				n.relay.recordLateHandshake()

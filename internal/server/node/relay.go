@@ -12,7 +12,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
-	"github.com/wovenleaf/rsfu/internal/rtc/overload"
 	"github.com/wovenleaf/rsfu/internal/rtc/relay"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -80,13 +79,21 @@ func (d *relayDriver) recordLateHandshake() {
 	d.monitor.RecordLateHandshake(time.Now())
 }
 
-func (d *relayDriver) answerProbe(probe cluster.Probe) reachability.Reply {
-	isOverloaded := d.node.engine.GetOverload().Cause != overload.None
+func (d *relayDriver) recordOverload() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if isOverloaded {
-		d.monitor.RecordOverload(time.Now())
-	}
+	d.monitor.RecordOverload(time.Now())
+}
+
+func (d *relayDriver) tryGrantRelay() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.monitor.TryGrantRelay(time.Now())
+}
+
+func (d *relayDriver) answerProbe(probe cluster.Probe) reachability.Reply {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	d.monitor.RecordDatagram(d.node.engine.GetLastReadTime())
 	return d.monitor.AnswerProbe(time.Now(), probe.ListSessions())
 }

@@ -98,7 +98,7 @@ func (d *roomDriver) runReplica() (err error) {
 	})
 	config := d.node.config
 	return d.stepUntilStopped(replica.New(replica.Config{
-		Room: d.id.Room, Node: d.node.self.Node, ResumeWindow: config.ResumeWindow, Random: securerand.New(),
+		Room: d.id.Room, Node: d.node.self.Node, ResumeWindow: config.ResumeWindow, Random: securerand.New(), TryGrantRelay: d.node.relay.tryGrantRelay,
 		Endpoint:      replica.MediaEndpoint{Fingerprint: d.media.Fingerprint(), Candidates: d.media.Candidates(), SignUfrag: d.node.relay.signUfrag},
 		MaxSessionAge: config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "", WebhookFilter: config.getWebhookFilter(),
 	}))

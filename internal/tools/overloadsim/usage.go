@@ -56,6 +56,7 @@ func (n *node) sampleUsage() {
 	n.agent.deliverInput(u.sample)
 	if share < 1 {
 		n.counts.events[overloadedSamples]++
+		n.reachability.RecordOverload(n.world.readClock())
 	}
 	if u.isOverloaded != (share < 1) {
 		u.isOverloaded, u.wasOverloaded = share < 1, true
