@@ -83,3 +83,8 @@ The nodes' machines computed for 30% of the time, spent 37% in the kernel, were 
 2. **Relays on full links.** After the zone's loss, owners discarded 8,339 transports for lack of media and offered relays, which use the same full link. Relayed packets rose to 200,000 a second and peer traffic to 72 MB/s, and both were still rising.
 
 **Lesson.** Two runs on borrowed hosts are not a comparison. Each run needs the rate at which its links end, which `peak summarize` shows as the nodes' highest packet rate.
+
+## Run 4: no moves and no relays without spare capacity
+
+**Question.** While overload is common, rooms now move only to much emptier nodes, and an overloaded owner starts few relays. The model's nodes shed exactly and steadily, so it did not show run 3's loops and cannot show that they are gone.
+Are they, and run 2's false overloads too? This run also gives the manual's figures.
