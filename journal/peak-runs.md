@@ -66,8 +66,8 @@ No room moved before the first fault, 21 moves were `unreachable`, and retransmi
 **Question.** A node now sheds only for a link that stays full, reports a capacity only after 5 s, and refills returning nodes sooner. The pattern of stalls that misled it exists only on these hosts.
 Are the pauses without a fault gone, and does the cluster recover within 10 s of the zone's return?
 
-One run of 15917157 with default settings, 122 core-hours. **It was much worse, and it does not answer the question,** because these hosts were slower: an idle node used a fifth more CPU time, and a link ended at about 165,000
-packets a second, against 230,000 to 270,000. The steady load was thus 80% of the links, and the zone's loss 140%. It does show where the system breaks.
+One run of 15917157 with default settings, 122 core-hours. **It was much worse, and it does not answer the question,** because these hosts were slower: an idle node used a fifth more CPU time, and the median survivor's link carried at most 184,000
+packets a second for 3 s, against 228,000 in run 2. The steady load was thus about three quarters of a link, and the zone's loss more than all of it. It does show where the system breaks.
 
 | Phase | Limit | Measured | Why the last were last |
 | --- | --- | --- | --- |
@@ -76,10 +76,10 @@ packets a second, against 230,000 to 270,000. The steady load was thus 80% of th
 | Three pauses | 0.38; 0.60 | 0.86 to 1.2; 117 to 124 | The same |
 | A zone is lost | More than the links carry | 22; 82 | 43% of the audio was lost, and the cluster had not recovered 20 s after the zone's return |
 
-The nodes' machines computed for 30% of the time, spent 37% in the kernel, were idle for 26% and lost 7%. Saved changes and messages still held, but 51 sessions had not resumed at the end. Two new loops caused that:
+The nodes' machines computed for 30% of the time, spent 37% in the kernel, were idle for 26% and lost 7%. Saved changes and messages still held, but 51 sessions had not resumed at the end. The run showed two new loops:
 
 1. **Relief without spare capacity.** 654 rooms moved before the first fault, and 20 to 35 a second afterward. A target whose link had not filled yet counted as 40% loaded. Each move costs keyframes and handshakes, and on this test bed it also
-   puts the third of the room's clients that shared its host on two links. So the median link went from 133,000 to 160,000 packets a second with no more media, and nearly every node had been overloaded by second 30.
+   puts the third of the room's clients that shared its host on two links. The median link went from 133,000 to 160,000 packets a second with no more media, though only part of that is the moves', and nearly every node had been overloaded by second 30.
 2. **Relays on full links.** After the zone's loss, owners discarded 8,339 transports for lack of media and offered relays, which use the same full link. Relayed packets rose to 200,000 a second and peer traffic to 72 MB/s, and both were still rising.
 
 **Lesson.** Two runs on borrowed hosts are not a comparison. Each run needs the rate at which its links end, which `peak summarize` shows as the nodes' highest packet rate.
@@ -88,3 +88,33 @@ The nodes' machines computed for 30% of the time, spent 37% in the kernel, were 
 
 **Question.** While overload is common, rooms now move only to much emptier nodes, and an overloaded owner starts few relays. The model's nodes shed exactly and steadily, so it did not show run 3's loops and cannot show that they are gone.
 Are they, and run 2's false overloads too? This run also gives the manual's figures.
+
+One run of b0db9171 with default settings, 120 core-hours, on the noisiest hosts so far: 21 of the nodes' machines and 62 generators were starved, and the median survivor's link carried at most 211,000 packets a second.
+The restore times are those of the other 29,580 people, in seconds. The rule does not exclude people whose *node* was on a starved machine.
+
+| Phase | Limit | Measured | Why the last were last |
+| --- | --- | --- | --- |
+| One join: p50; p99 | 0.2 to 1.0 | 0.73; 7.9. 240 joins or requests had no outcome | Not traced. A node that sheds for lack of CPU time still defers joins |
+| First crash: p50; p99 | 0.15; 0.37 | 0.25; 0.51 | |
+| Second crash | 0.15; 0.37 | 0.31; 54 | Video stayed paused. Audio was back after 0.70 at p99, over both crashes |
+| Three pauses | 0.38; 0.60 | 0.48 to 0.80; 24 to 50 | The same |
+| A zone is lost | More than most links carry | 0.60; 64 | 16% of the audio was lost. 20 s after the zone's return, the nodes still sent only two thirds of the steady rate |
+
+The nodes' machines computed for 28% of the time, spent 32% in the kernel, were idle for 29% and lost 12%.
+
+- **The relay's loop is gone:** 139 discarded transports against 8,339, and 6,000 relayed packets a second against 200,000. Peer traffic peaked at 15 MB/s against 72.
+- **A single node's rooms now spread** over 11 to 16 nodes, with at most 12 each. All but a few survivors got 23 to 58 of the zone's.
+- **Rooms still move without a fault:** 363 before the first one, 35 of them twice or more, and about 10 a second afterward. 433 claims were `reclaim`, probably handovers that their targets refused.
+- **Video is still paused without a fault,** about 2,500 times a second. Rooms that no fault touched lost 14% of their packets and 4.9% of their audio.
+- 835 rooms went back in the 20 s after the zone's return, against 131 in run 2.
+
+## What stands in the way
+
+Run 2 had the best figures, with the older code on the best hosts, so these runs cannot tell whether the later changes helped. They may have done harm: the links of run 4 were only 8% slower, though twice as many hosts were starved.
+The suspects are the relief of nodes that shed briefly, and the later start of shedding. Run c543c8a and the current commit alternately on **one** set of hosts before changing more.
+
+The nodes wait for their links, not for CPU time: the steady load is 60 to 75% of the median link here, and a lost zone adds half. So the remaining gains are in sending less, and in shedding without flapping:
+
+1. A node cannot yet tell a full link from a slow or stalling host for long. It flaps between the causes `link` and `cpu`, and each flap pauses video and can start moves.
+2. Packets that are not first copies of media were 8% of the output before any fault in run 3, 5% in run 4 and 2.6% in run 2: retransmissions and hedged audio. A nearly idle node also has 3,000 more packets a second than in run 2, probably for its 16 partners.
+3. The overload model showed none of this, because its nodes shed exactly and its full links lose no client packets.
