@@ -8,7 +8,7 @@ import (
 // A link to a new standby costs a TLS and a DTLS handshake. After the loss of a zone, two thirds of all clients need
 // one. All at once, they would delay the owners' messages until the clients reconnect, which costs more handshakes.
 // An owner therefore names new standbys to its clients at a rate that rises while its feeds are answered promptly.
-// journal/standby-link-pace.md has the measurements.
+// journal/decisions/standby-link-pace.md has the measurements.
 const (
 	// linkBurst is the number of clients that may link without a wait.
 	linkBurst = 100

@@ -10,7 +10,7 @@ import (
 // A silence of health.SilenceTimeout cannot be told from a failure, but hosts also stop their nodes for that long, and
 // then a move costs more than the wait. A room therefore waits longer wherever a stall is the likelier cause and a
 // move would not end the stalls. Its audio is hedged meanwhile, and the first NodeLate after the timeout ends the wait.
-// journal/noisy-hosts.md has the measurements.
+// journal/decisions/noisy-hosts.md has the measurements.
 const (
 	// movedRoomSilenceTimeout applies to a room that has already left a stalling node, whose owner is overloaded, or whose standby
 	// stalls like many nodes.

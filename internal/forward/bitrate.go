@@ -14,7 +14,7 @@ func (p *peer) allowDatagram(u *uplink, byteCount int) bool {
 }
 
 // appendBitrateLimit announces Config.MaxVideoKbps to a publisher of video. A sender applies a REMB message to
-// its whole transport, so the current audio bitrate is added. journal/video-limit.md compares it with b=AS.
+// its whole transport, so the current audio bitrate is added. journal/decisions/video-limit.md compares it with b=AS.
 func (p *peer) appendBitrateLimit(packets []rtcp.Packet) []rtcp.Packet {
 	var videoSSRCs []uint32
 	bitrate := announcedShare * 1000 * float64(p.engine.config.MaxVideoKbps)

@@ -18,7 +18,7 @@ const (
 	mediaIdleTimeout = 2 * time.Second
 	setupIdleTimeout = 200 * time.Millisecond
 	// minBatchInterval is the least time between two batches of a room. A busy room thus has several packets
-	// for each subscriber, which share a GSO message. journal/forwarding-cost.md compares other values.
+	// for each subscriber, which share a GSO message. journal/decisions/forwarding-cost.md compares other values.
 	minBatchInterval = 2 * readInterval
 	// maxReadDuration limits one read of a socket, so that a flood cannot delay the rooms. After this much reading,
 	// the dispatcher also leaves the other sockets to workers.

@@ -11,7 +11,7 @@ import (
 
 // maxVideoBacklog is the longest stall whose video is still forwarded. The publishers have left for the standby by then, so
 // the backlog ends with late frames. A browser takes their delay for the path's, and later holds punctual frames for as
-// long; see journal/bug-backlog-freezes-a-return.md.
+// long; see journal/bugs/backlog-freezes-a-return.md.
 const maxVideoBacklog = 750 * time.Millisecond
 
 // socketReader is the job that empties one UDP socket.

@@ -29,7 +29,7 @@ type replay struct {
 // resumeDownlinks continues p's video on a new address. gapAge is the age of the first packet that p may have missed.
 //
 // The new path's capacity is unknown for a round trip, so a gap is replayed only if it is no larger than the
-// keyframe that it saves. journal/network-switch.md has what larger replays gain, and cost on a slow path.
+// keyframe that it saves. journal/decisions/network-switch.md has what larger replays gain, and cost on a slow path.
 func (p *peer) resumeDownlinks(gapAge time.Duration) {
 	r := p.router
 	started := &replay{peer: p, idleAt: r.now}

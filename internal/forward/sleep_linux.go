@@ -21,7 +21,7 @@ type sleeper struct {
 // its thread and usually its core's caches, and no second thread wakes to look for work.
 //
 // While goroutines wait for a processor it uses a Go timer, which wakes the caller ahead of them. Otherwise the
-// runtime would preempt it every 10 ms and queue it behind them; see journal/forwarding-cost.md.
+// runtime would preempt it every 10 ms and queue it behind them; see journal/decisions/forwarding-cost.md.
 func (s *sleeper) sleepUntil(deadline time.Time) {
 	if processorCount := runtime.GOMAXPROCS(0); processorCount < minSpareProcessorCount || s.countRunnableGoroutines() > processorCount {
 		time.Sleep(time.Until(deadline))

@@ -31,7 +31,7 @@ export function isMobileDevice({ userAgent, maxTouchPoints }: Pick<Navigator, "u
   return /Android|iPhone|iPad/.test(userAgent) || (userAgent.includes("Macintosh") && maxTouchPoints > 1);
 }
 
-/** Returns the codec of a new track, or throws a TypeError. journal/h264.md has the reasons for the default. */
+/** Returns the codec of a new track, or throws a TypeError. journal/decisions/h264.md has the reasons for the default. */
 export function chooseCodec(kind: TrackKind, preferred: VideoCodec | undefined): CodecChoice {
   if (preferred !== undefined && !(["video", "screen"].includes(kind) && ["vp8", "h264"].includes(preferred))) {
     throw new TypeError(

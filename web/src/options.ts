@@ -20,7 +20,7 @@ export interface JoinOptions {
    * Sends each open microphone to the standby too, and plays the standby's copies while the room's node is late.
    * That shortens the gap after a failure from 170 or 350 ms to about 50. It is off by default, because it repeats the sound
    * of a short stall, and makes a planned move slightly audible. Turn it on where nodes fail more often than they stall.
-   * journal/hedged-audio.md has the measurements.
+   * journal/decisions/hedged-audio.md has the measurements.
    */
   hedgedAudio?: boolean;
   /** `relay` sends media only through the cluster's TURN servers. Default: `all`. */

@@ -28,7 +28,7 @@ export interface PublicationHost {
 
 /**
  * How long a new track ignores its first demand, except in Firefox. Chromium caps its initial probes at twice the bitrate of the active layers,
- * and takes such a probe's result for the link's capacity. It then needs 18 s to reach 720p. See journal/layer-omission.md.
+ * and takes such a probe's result for the link's capacity. It then needs 18 s to reach 720p. See journal/decisions/layer-omission.md.
  */
 const FIRST_DEMAND_DELAY_MS = 2000;
 

@@ -11,7 +11,7 @@ const RESOLUTION_HOLD_MS = 1000;
 const MAX_PARAMETER_ATTEMPT_COUNT = 3;
 /**
  * Chromium's default is three temporal layers. A still screen then has a base frame only every 4 s, and a receiver that
- * cannot resolve the other frames' references requests a keyframe after 3 s. See journal/uplink-rtx.md.
+ * cannot resolve the other frames' references requests a keyframe after 3 s. See journal/decisions/uplink-rtx.md.
  */
 const SCREEN_SCALABILITY_MODE = "L1T2";
 /** Matches the header extensions that identify a simulcast layer and its retransmissions. */

@@ -1,6 +1,6 @@
 // Package budget limits the optional moves of rooms: those away from a node that still runs. Each move costs
 // keyframes and handshakes, so unlimited moves can overload their targets and cause further moves.
-// journal/move-budget.md has the measurements.
+// journal/decisions/move-budget.md has the measurements.
 //
 // Every node keeps a Budget, and charges it for its own decisions and for the optional claims that its watch
 // delivers. The budgets therefore agree without coordination, except for decisions within one store round trip.

@@ -1,4 +1,4 @@
-// Package capacity measures the load of rooms, and how much load a node can carry. journal/measured-load.md has the
+// Package capacity measures the load of rooms, and how much load a node can carry. journal/decisions/measured-load.md has the
 // measurements.
 //
 // The unit of load is CPU time on a reference core, computed from a room's packets and bytes. It therefore does not depend

@@ -1,5 +1,5 @@
 // Package health detects failed nodes by heartbeats between partner nodes, sooner than a lease or a client can.
-// A suspicion is a guess, and a wrong one costs a move. journal/failure-detection.md has the measurements.
+// A suspicion is a guess, and a wrong one costs a move. journal/decisions/failure-detection.md has the measurements.
 //
 // It is pure. In every Interval a driver calls Step with all datagrams that have arrived, and sends one Heartbeat.
 package health

@@ -1,5 +1,5 @@
 // Package planner decides the optional moves of one node: those of a room whose owner still runs. It holds the node's
-// budget, and moves a room only into measured spare capacity. journal/planner.md has the measurements.
+// budget, and moves a room only into measured spare capacity. journal/decisions/planner.md has the measurements.
 //
 // It is pure. Its caller passes a snapshot of the cluster, and carries out the returned moves.
 package planner

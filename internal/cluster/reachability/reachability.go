@@ -2,7 +2,7 @@
 // at which those clients wait: which of them need a relay, and whether any client still reaches the node.
 //
 // The owner decides this, because a client's own report cannot tell a broken path from its lack of CPU time.
-// journal/relay.md has the design.
+// journal/decisions/relay.md has the design.
 //
 // It is pure. The caller serializes the calls, and passes the time of a monotonic clock.
 package reachability

@@ -16,7 +16,7 @@ const (
 
 // DuplicateToTop returns a high descriptor of socket, which the caller must close. When the process dies, socket
 // then closes before the clients' sockets: Linux releases a dead process's files from the highest descriptor down,
-// and 800 sockets take 35 ms; see journal/restore-time.md.
+// and 800 sockets take 35 ms; see journal/decisions/restore-time.md.
 func DuplicateToTop(socket syscall.Conn) (duplicate int, err error) {
 	var limit unix.Rlimit
 	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &limit); err != nil {

@@ -1,5 +1,5 @@
 // Package gcpolicy keeps a node's heap small while it forwards, which allocates little, and keeps
-// collections out of a takeover, which allocates much; see journal/memory.md. It does nothing if the
+// collections out of a takeover, which allocates much; see journal/decisions/memory.md. It does nothing if the
 // GOGC variable is set.
 package gcpolicy
 

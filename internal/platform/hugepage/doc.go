@@ -2,5 +2,5 @@
 //
 // Linux frees a dead process's memory before it closes its sockets, so the time until clients notice a
 // crash grows with the number of pages: 65 ms for a node with 800 participants, and 8 ms with huge
-// pages. See journal/restore-time.md.
+// pages. See journal/decisions/restore-time.md.
 package hugepage

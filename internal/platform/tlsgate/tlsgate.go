@@ -3,7 +3,7 @@
 // Go's scheduler has no priorities, so a thousand runnable handshakes delay everything else by their sum, and most of
 // their clients have given up by the time they run. A Gate makes one handshake runnable at a time, the newest first,
 // and skips those whose connections have closed. Idle cores still take the next one at once.
-// journal/tls-handshake-gate.md has the measurements.
+// journal/decisions/tls-handshake-gate.md has the measurements.
 package tlsgate
 
 import (

@@ -16,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-var isComparisonEnabled = flag.Bool("compare", false, "print the comparison with pion's estimator for journal/congestion.md")
+var isComparisonEnabled = flag.Bool("compare", false, "print the comparison with pion's estimator for journal/decisions/congestion.md")
 
 // pionEstimator runs pion's Google Congestion Control on the clock of a synctest bubble.
 type pionEstimator struct {

@@ -1,6 +1,6 @@
 // Package hedge holds the decisions of hedged audio. A publisher sends the original of each audio packet to the
 // active replica, and a copy to every other one. A standby forwards copies only during a Window, and a subscriber
-// merges them with the originals by their rtpstream.PacketID. journal/hedged-audio.md has the measurements.
+// merges them with the originals by their rtpstream.PacketID. journal/decisions/hedged-audio.md has the measurements.
 //
 // The package is pure: callers pass the time and do the I/O. No type is safe for concurrent use.
 package hedge

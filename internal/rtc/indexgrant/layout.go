@@ -1,6 +1,6 @@
 // Package indexgrant lets successive replicas send on one SRTP transport without ever sharing a nonce, and without
 // giving one sequence number two contents. It is pure, and no type is safe for concurrent use. No decision in it
-// depends on time. journal/index-grants.md has the safety argument.
+// depends on time. journal/decisions/index-grants.md has the safety argument.
 //
 // A packet's number is its RTP sequence number, extended to 64 bits. Its index is the number plus a multiple of 65,536
 // that depends on the replica, and is part of the nonce. A replica that continues a stream therefore keeps the numbers,

@@ -2,7 +2,7 @@
 // the numbering of each uplink and the mapping of each downlink. It is pure, and no type is safe for concurrent use.
 //
 // It runs in shadow mode: no packet is encrypted under a grant. Instead a Sender includes samples of what the replica has
-// received and sent, and the Receiver checks that it would have sent the same. See journal/shadow-checkpoints.md.
+// received and sent, and the Receiver checks that it would have sent the same. See journal/decisions/shadow-checkpoints.md.
 package mirror
 
 import (

@@ -16,7 +16,7 @@ var relevantKeys = map[string]bool{
 }
 
 // document is the lines of a description that Parse reads, as substrings of its text. A general parser
-// takes several times as long; see journal/sdp-subset.md.
+// takes several times as long; see journal/decisions/sdp-subset.md.
 type document struct {
 	sessionID, version uint64
 	attributes         attributeList

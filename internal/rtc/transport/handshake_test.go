@@ -150,7 +150,7 @@ func TestPanicInSendFailsOnlyTheHandshake(t *testing.T) {
 }
 
 // FuzzHandshake edits one flight of a real client, and delivers the original after it. A panic on a goroutine of
-// pion/dtls cannot be recovered (journal/dtls-panics.md), so none may exist.
+// pion/dtls cannot be recovered (journal/decisions/dtls-panics.md), so none may exist.
 func FuzzHandshake(f *testing.F) {
 	for flightIndex := range uint8(2) {
 		// The offsets are those of a record's type, epoch and length, and of a message's type, length, sequence

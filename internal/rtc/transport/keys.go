@@ -30,7 +30,7 @@ type Keys struct {
 }
 
 // packetCipher protects one direction of SRTP or of SRTCP. Unlike an srtp.Context it keeps no state per SSRC,
-// because a Session knows every packet's index; see journal/forwarding-cost.md. Each method writes its result
+// because a Session knows every packet's index; see journal/decisions/forwarding-cost.md. Each method writes its result
 // into the spare capacity of its first argument. A datagram must have passed Classify.
 type packetCipher interface {
 	sealRTP(header, payload []byte, ssrc uint32, index uint64) (datagram []byte)

@@ -34,7 +34,7 @@ type writer interface {
 // Socket is an unconnected UDP socket of one IP family. Only ReadBatch is limited to one goroutine.
 //
 // It is not registered with the Go runtime's poller, which the kernel would wake for every datagram
-// that arrives or leaves; see journal/forwarding-cost.md. The caller polls it instead.
+// that arrives or leaves; see journal/decisions/forwarding-cost.md. The caller polls it instead.
 type Socket struct {
 	file      *os.File
 	rawConn   syscall.RawConn

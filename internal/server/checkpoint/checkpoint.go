@@ -1,5 +1,5 @@
 // Package checkpoint keeps a node's one file: the evidence of which store it has used, and up to which revision.
-// With it, a lost or restored store is noticed although every node has restarted. See journal/bug-loss-without-a-survivor.md.
+// With it, a lost or restored store is noticed although every node has restarted. See journal/bugs/loss-without-a-survivor.md.
 package checkpoint
 
 import (

@@ -14,7 +14,7 @@ import (
 type Shadow struct {
 	// ShadowCheckpoints measures how well a standby could continue its owner's transports, and what that would cost. It is
 	// off because no transport moves yet: users gain nothing, and the standby gets their SRTP keys. Turn it on, on all
-	// nodes, to evaluate a workload. journal/shadow-checkpoints.md has the results.
+	// nodes, to evaluate a workload. journal/decisions/shadow-checkpoints.md has the results.
 	ShadowCheckpoints    bool   `help:"Experimental: send each room's SRTP keys and stream state to its standby, and count how well it predicts the forwarded packets. Media is not affected."`
 	ShadowSampleInterval uint32 `default:"256" placeholder:"COUNT" help:"Incoming packets per prediction of --shadow-checkpoints."`
 }

@@ -25,7 +25,7 @@ const (
 var decompressors = sync.Pool{New: func() any { return flate.NewReader(nil) }}
 
 // compressors has few slots, each nil until its first use. A compressor takes about 1 MB, and a sync.Pool would
-// allocate one per processor after every second collection; see journal/memory.md.
+// allocate one per processor after every second collection; see journal/decisions/memory.md.
 var compressors = func() chan *flate.Writer {
 	const processorsPerCompressor = 12
 	slots := make(chan *flate.Writer, 1+runtime.GOMAXPROCS(0)/processorsPerCompressor)

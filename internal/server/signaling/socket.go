@@ -32,7 +32,7 @@ var errClosedByPeer = errors.New("the peer sent a close frame")
 type readAllFunc func(io.Reader) (*bytes.Buffer, error)
 
 // socket is the server's end of a WebSocket. Between messages it holds no compressor and only a small
-// buffer; see journal/memory.md. One goroutine may read while others write.
+// buffer; see journal/decisions/memory.md. One goroutine may read while others write.
 type socket struct {
 	conn                         net.Conn
 	hasSubprotocol, isCompressed bool

@@ -16,7 +16,7 @@ const (
 	maxGroupRoomCount = 32
 	// maxGroupSize is a third of etcd's default --max-request-bytes. A larger commit is sent alone.
 	maxGroupSize = 512 << 10
-	// maxGroupsInFlight makes groups grow with the store's latency. journal/group-commit.md
+	// maxGroupsInFlight makes groups grow with the store's latency. journal/decisions/group-commit.md
 	// explains the value.
 	maxGroupsInFlight = 2
 	// slotTimeout is the age at which an unanswered group stops counting toward maxGroupsInFlight.

@@ -21,7 +21,7 @@ type databaseReport struct {
 }
 
 // comparison holds the reports for one revision, that of this member included. Its methods are the rules for
-// replacing a database; journal/bug-store-copied-damage.md says why they are safe.
+// replacing a database; journal/bugs/store-copied-damage.md says why they are safe.
 type comparison struct {
 	reports     []databaseReport
 	memberCount int

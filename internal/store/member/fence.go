@@ -11,7 +11,7 @@ import (
 
 // An old disk has forgotten votes and acknowledgements that a candidate or leader may still count. A member that no
 // leader has verified therefore moves the cluster to a fence term, above every term in use, before it opens a link.
-// This file has the rules, restart.go applies them, and journal/bug-store-double-vote.md says why they are safe.
+// This file has the rules, restart.go applies them, and journal/bugs/store-double-vote.md says why they are safe.
 
 // termMargin exceeds the number of elections that an absent member can have started unknown to a majority. Each
 // takes an election timeout and the pre-votes of a majority, so this many take 19 days or more.

@@ -16,7 +16,7 @@ import (
 
 // A member compares its database with the others' before it serves, and whenever a revision or the hash of a compaction
 // differs. etcd's feature gates for such checks stay off, because they let one corrupt member stop healthy ones; see
-// journal/store-corruption.md.
+// journal/decisions/store-corruption.md.
 
 const (
 	hashCheckInterval = 2 * time.Second

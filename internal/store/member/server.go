@@ -37,7 +37,7 @@ const (
 )
 
 // etcd applies writes on one goroutine, which waits during each compaction batch and during the two
-// fsyncs of each database commit. journal/group-commit.md explains these values.
+// fsyncs of each database commit. journal/decisions/group-commit.md explains these values.
 const (
 	// Compaction scans at most 80,000 keys per second. Three times the peak load needs 34,000.
 	compactionBatchLimit    = 4000

@@ -10,7 +10,7 @@ import (
 
 // TCP doubles its retransmission timeout during an outage, so a Raft stream that survived a long one stays silent
 // for about as long again. etcd 3.7 means to prevent that with read timeouts, but never applies them to the
-// connections that it dials. These timeouts make the kernel close such connections; see journal/raft-streams.md.
+// connections that it dials. These timeouts make the kernel close such connections; see journal/decisions/raft-streams.md.
 const (
 	// acceptedTimeout closes the writing end of a stream before its retransmission timeout has grown past a second.
 	acceptedTimeout = 2 * time.Second

@@ -16,7 +16,7 @@ const (
 )
 
 // mergeWatchEvents is a stream interceptor. etcd sends each revision to each watcher in its own message, so the
-// 126 claims that follow a crash would wake 60 nodes 7,560 times; see journal/peak.md.
+// 126 claims that follow a crash would wake 60 nodes 7,560 times; see journal/decisions/peak.md.
 func mergeWatchEvents(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
 	if info.FullMethod != etcdserverpb.Watch_Watch_FullMethodName {
 		return handle(service, stream)

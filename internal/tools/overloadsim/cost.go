@@ -40,7 +40,7 @@ const (
 )
 
 // unitCosts has the CPU time of each unit on one core of an AMD EPYC. The flag -calibrate measures those of the agent and
-// the replicas again. journal/overload-model.md has the method, and the benchmarks for the drivers' work.
+// the replicas again. journal/decisions/overload-model.md has the method, and the benchmarks for the drivers' work.
 var unitCosts = [workUnitCount]struct {
 	name        string
 	nanoseconds float64

@@ -16,7 +16,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// The bounds of the backlog. docs/webhooks.md states what they hold, and journal/webhook-backlog.md how that was measured.
+// The bounds of the backlog. docs/webhooks.md states what they hold, and journal/decisions/webhook-backlog.md how that was measured.
 const (
 	// Above maxQuotaUsage or maxEntryCount, the oldest entries are replaced with notices. Each compaction scans every key.
 	maxQuotaUsage = 0.75

@@ -13,7 +13,7 @@ var hasOwnProcessors atomic.Bool
 
 // ReserveProcessors raises GOMAXPROCS by the number of loops, and lets each loop that has tasks keep its thread and its processor while it
 // sleeps. The scheduler then takes no part in a tick. That halves the lateness of the ticks, for 4% more CPU time
-// (journal/load-generator-cost.md). Call it once, and only in a process that exists to run loops.
+// (journal/decisions/load-generator-cost.md). Call it once, and only in a process that exists to run loops.
 func ReserveProcessors() {
 	loops := getLoops()
 	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + len(loops))
