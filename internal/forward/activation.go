@@ -36,7 +36,7 @@ func (r *router) applyActivation(activation table.Activation) {
 	if r.activation, r.activatedAt = activation, r.now; !r.isActivated() {
 		r.tailProbesEndAt = r.now.Add(rtpstream.MaxRepairAge)
 	}
-	r.endMirrors()
+	defer r.endMirrors()
 	for _, p := range r.peers {
 		p.startAnnouncement()
 		if r.isActivated() {

@@ -112,8 +112,9 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 		return
 	}
 	d.repeatPreviousAudio(packet)
-	d.mirrorPacket(packet)
-	d.peer.queueRTP(&d.Sender, packet)
+	if d.grantPacket(&packet) {
+		d.peer.queueRTP(&d.Sender, packet)
+	}
 	if wasWaiting {
 		d.backfillPackets(source.Index + 1)
 	}
@@ -149,8 +150,7 @@ func (d *downlink) retransmitPacket(sequenceNumber uint16, isSpeculative bool) {
 
 // queueCachedPacket drops a copy that the subscriber does not expect.
 func (d *downlink) queueCachedPacket(packet rtpstream.Packet) {
-	if !packet.ID.IsCopy() || d.peer.mergesCopy(packet.ID) || d.peer.entry.UsesAudioCopies {
-		d.mirrorPacket(packet)
+	if (!packet.ID.IsCopy() || d.peer.mergesCopy(packet.ID) || d.peer.entry.UsesAudioCopies) && d.grantPacket(&packet) {
 		d.peer.queueRTP(&d.Sender, d.peer.router.worker.retainPacket(packet))
 	}
 }

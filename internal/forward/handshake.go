@@ -85,6 +85,7 @@ func (p *peer) finishHandshake(keys *transport.Keys, err error) {
 	} else {
 		p.engine.incrementCounter(handshakes)
 		p.session.SetKeys(keys)
+		p.startGrants()
 		// The server's handshake takes one round trip. Reports measure it only once media flows, which on a standby is too late.
 		p.session.RoundTripTime = min(p.router.now.Sub(p.handshake.startedAt), maxInitialRoundTrip)
 		p.activate()

@@ -37,14 +37,20 @@ type roomMirror struct {
 	sender *mirror.Sender
 	peers  map[*peer]*peerMirror
 	// sample is not nil while a sampled packet is forwarded.
-	sample        *mirror.Sample
-	isCalling     bool
+	sample    *mirror.Sample
+	isCalling bool
+	// redirectCount tells the replies of an earlier standby apart.
+	redirectCount int
 	nextMessageAt time.Time
 }
 
 type peerMirror struct {
 	*mirror.Transport
 	downlinks map[*downlink]*mirror.Downlink
+	// grants replaces downlinks if the engine MovesTransports. It is keyed by SSRC, and outlives a downlink.
+	grants map[uint32]*grantedStream
+	// continued has the first source index of each downlink that a takeover has continued, until the client arrives.
+	continued map[*downlink]uint64
 }
 
 // mirrorCounts are an engine's totals.
@@ -67,6 +73,10 @@ func (r *Room) SetMirror(config *MirrorConfig) {
 
 // setMirror may create new index grants for the same keys only because nothing is encrypted under them.
 func (r *router) setMirror(config *MirrorConfig) {
+	if r.engine.config.MovesTransports {
+		r.redirectMirror(config)
+		return
+	}
 	for _, p := range r.peers {
 		p.mirror = nil
 	}
@@ -97,6 +107,7 @@ func (r *router) endMirrors() {
 		r.setMirror(nil)
 	}
 	if r.isActivated() {
+		r.continueTransports()
 		r.room.standbyMirror.discardState(false)
 	}
 }
@@ -124,7 +135,7 @@ func (c *mirrorCounts) addCounts(added mirror.Counts) {
 
 // sendMirrorMessage runs at the end of each batch. A failure ends only the mirror.
 func (r *router) sendMirrorMessage() {
-	if m := r.mirror; m != nil && !m.isCalling && (!r.now.Before(m.nextMessageAt) || m.sender.IsUrgent()) && r.engine.callGuarded(m.sendMessage) {
+	if m := r.mirror; m != nil && m.Send != nil && !m.isCalling && (!r.now.Before(m.nextMessageAt) || m.sender.IsUrgent()) && r.engine.callGuarded(m.sendMessage) {
 		r.setMirror(nil)
 	}
 }
@@ -139,16 +150,20 @@ func (m *roomMirror) sendMessage() {
 	if m.isCalling = message != nil; !m.isCalling {
 		return
 	}
+	callNumber := m.redirectCount
 	m.Send(MirrorCall{Message: message, IsUrgent: isUrgent, Finish: func(reply []byte) {
 		// An ordinary reply waits for the room's next batch.
-		if r.room.queueTask(func() { m.finishCall(reply) }); isUrgent {
+		if r.room.queueTask(func() { m.finishCall(callNumber, reply) }); isUrgent {
 			r.room.schedule()
 		}
 	}})
 }
 
-func (m *roomMirror) finishCall(reply []byte) {
+func (m *roomMirror) finishCall(redirectCount int, reply []byte) {
 	r := m.router
+	if redirectCount != m.redirectCount {
+		return
+	}
 	m.isCalling = false
 	if r.mirror == m && reply != nil && !m.sender.ReceiveReply(r.now, reply) {
 		r.setMirror(&m.MirrorConfig)
@@ -165,18 +180,23 @@ func (m *roomMirror) recordPeers() {
 	}
 	for _, p := range m.router.peers {
 		if p.mirror == nil && p.session.HasKeys() {
-			s := p.session
-			association := mirror.Association{
-				TableID: p.entry.ID, Keys: s.ExportKeys(), UsesPacketIDs: s.UsesPacketIDs, UsesParity: s.UsesParity, RepeatsDatagrams: s.RepeatsDatagrams,
-			}
-			p.mirror = &peerMirror{m.sender.OpenTransport(association), map[*downlink]*mirror.Downlink{}}
-			m.peers[p] = p.mirror
+			m.addPeer(p, m.sender.OpenTransport(p.getAssociation()))
 		}
 		if p.mirror != nil {
 			p.mirrorUplinks()
 			p.mirrorDownlinks()
 		}
 	}
+}
+
+func (m *roomMirror) addPeer(p *peer, mirrored *mirror.Transport) {
+	p.mirror = &peerMirror{Transport: mirrored, downlinks: map[*downlink]*mirror.Downlink{}, grants: map[uint32]*grantedStream{}}
+	m.peers[p] = p.mirror
+}
+
+func (p *peer) getAssociation() mirror.Association {
+	s := p.session
+	return mirror.Association{TableID: p.entry.ID, Keys: s.ExportKeys(), UsesPacketIDs: s.UsesPacketIDs, UsesParity: s.UsesParity, RepeatsDatagrams: s.RepeatsDatagrams}
 }
 
 func (p *peer) mirrorUplinks() {
@@ -198,7 +218,13 @@ func (p *peer) mirrorUplinks() {
 func (p *peer) mirrorDownlinks() {
 	for _, d := range p.downlinks {
 		mirrored := p.mirror.downlinks[d]
-		if mirrored == nil {
+		if p.engine.config.MovesTransports {
+			granted := d.getGrant()
+			if granted == nil {
+				continue
+			}
+			mirrored = granted.Downlink
+		} else if mirrored == nil {
 			if mirrored = p.mirror.OpenDownlink(d.GetNextIndex()); mirrored == nil {
 				continue
 			}
@@ -207,7 +233,7 @@ func (p *peer) mirrorDownlinks() {
 		isSwitching := d.track.simulcast != nil && d.level.Spatial != d.track.layer
 		mirrored.SetStable(d.canSend() && !isSwitching && d.getMapping() != mirror.Mapping{})
 	}
-	if len(p.mirror.downlinks) == len(p.downlinks) {
+	if len(p.mirror.downlinks) <= len(p.downlinks) {
 		return
 	}
 	maps.DeleteFunc(p.mirror.downlinks, func(d *downlink, mirrored *mirror.Downlink) bool {
@@ -250,7 +276,7 @@ func (d *downlink) mirrorPacket(packet rtpstream.Packet) {
 // forwardAndSample is forwardPacket for the packet of datagram. It samples only the newest packet of u, and no RTX.
 func (u *uplink) forwardAndSample(packet rtpstream.Packet, datagram []byte, isNewest bool) {
 	m := u.peer.router.mirror
-	if u.peer.mirror == nil || !isNewest || rand.Uint32N(m.SampleInterval) != 0 {
+	if u.peer.mirror == nil || m.SampleInterval == 0 || !isNewest || rand.Uint32N(m.SampleInterval) != 0 {
 		u.forwardPacket(packet)
 		return
 	}

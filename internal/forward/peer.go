@@ -159,6 +159,9 @@ func (p *peer) changeAddress(address clientAddress, silence time.Duration) {
 func (p *peer) activate() {
 	p.isActive = true
 	p.startAnnouncement()
+	if p.resumeContinuedStreams() {
+		return
+	}
 	for _, d := range p.downlinks {
 		d.restartFromSource()
 		d.requestKeyframe()

@@ -48,7 +48,8 @@ type router struct {
 	hasSilenceReports bool
 	hedgedActivation  table.Activation
 	// mirror is nil unless the room is mirrored to its standby.
-	mirror *roomMirror
+	mirror        *roomMirror
+	heldDownlinks []heldDownlink
 
 	// worker runs the current batch, which started at now.
 	worker *worker
@@ -79,6 +80,7 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	if !now.Before(r.nextMaintenanceAt) {
 		r.runMaintenance()
 	}
+	r.releaseHeldDownlinks()
 	r.receiveDatagrams(batch.datagrams)
 	r.advanceReplays()
 	r.feedbackQueue = slices.DeleteFunc(r.feedbackQueue, func(u *uplink) bool {
@@ -112,7 +114,7 @@ func (r *router) runMaintenance() {
 
 // needsTimer reports whether a batch must run within rtpstream.FeedbackInterval even if nothing arrives.
 func (r *router) needsTimer() bool {
-	return r.isPacing || r.now.Before(r.tailProbesEndAt) || len(r.feedbackQueue)+len(r.announcementQueue)+len(r.replays) > 0
+	return r.isPacing || r.now.Before(r.tailProbesEndAt) || len(r.feedbackQueue)+len(r.announcementQueue)+len(r.replays)+len(r.heldDownlinks) > 0
 }
 
 // applyTable makes the room match next. Streams that did not change keep their state.

@@ -35,6 +35,7 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 	}
 	for _, report := range feedback.ReceptionReports {
 		if d := p.downlinks[report.SSRC]; d != nil {
+			d.confirmAdvance(report)
 			if source := d.track.source; source != nil && !source.Stream().IsVideo() {
 				source.subscriberLoss.AddReport(p.router.now, report.FractionLost)
 				p.recordAudioLoss(report)

@@ -275,3 +275,18 @@ func TestPaddingOnTheMediaSSRCIsNeitherForwardedNorMeasured(t *testing.T) {
 	require.Len(t, room.received, 2)
 	require.Equal(t, room.received[0].SequenceNumber+1, room.received[1].SequenceNumber)
 }
+
+func TestContinuedUplinkAcceptsTheOutagesRTXBeforeAnyOriginal(t *testing.T) {
+	r := newBrowserRoom(t, createBrowserUplink())
+	p := r.router.peers[peerKey{}]
+	u := p.uplinks[browserSSRC]
+	u.Inbound = p.session.ContinueInbound(u.Stream(), 1001)
+	r.rtxSequenceNumber = 100
+	r.publisher.SetROC(browserRTXSSRC, 3)
+	p.session.ContinueUnbound(browserRTXSSRC, 3<<16+100)
+	for _, sequenceNumber := range []uint16{999, 1200, 1001} {
+		r.sendRTX(r.buildFrame(sequenceNumber, false))
+	}
+	r.runFor(10 * time.Millisecond)
+	require.Len(t, r.received, 3, "the packet 999 precedes the checkpoint")
+}

@@ -23,6 +23,8 @@ type Holder[M comparable] struct {
 	streams []*Stream[M]
 	// The holder allocates from the block blockSerial, of which allocatedCount SSRCs are in use.
 	blockSerial, allocatedCount uint32
+	// chosenSSRCs are those of OpenStreamAt.
+	chosenSSRCs map[uint32]bool
 	// grant is the newest one that this replica has opened or received. It has no Token before the first.
 	grant Grant
 	role  role
@@ -55,7 +57,26 @@ func (h *Holder[M]) AllocateSSRC() (uint32, error) {
 		return 0, ErrExhausted
 	}
 	h.allocatedCount++
-	return h.grant.SSRCOffset + h.blockSerial*ssrcBlockSize + h.allocatedCount - 1, nil
+	if ssrc := h.getFirstSSRC() + h.allocatedCount - 1; !h.chosenSSRCs[ssrc] {
+		return ssrc, nil
+	}
+	return h.AllocateSSRC()
+}
+
+func (h *Holder[M]) getFirstSSRC() uint32 { return h.grant.SSRCOffset + h.blockSerial*ssrcBlockSize }
+
+// OpenStreamAt is OpenStream for an SSRC that the caller has chosen. It returns nil unless that is an unused one of this
+// replica's block.
+func (h *Holder[M]) OpenStreamAt(ssrc uint32) *Stream[M] {
+	if position := ssrc - h.getFirstSSRC(); position < h.allocatedCount || position >= ssrcBlockSize || h.chosenSSRCs[ssrc] {
+		return nil
+	}
+	if h.chosenSSRCs == nil {
+		h.chosenSSRCs = map[uint32]bool{}
+	}
+	stream := &Stream[M]{layout: h.layout, ssrc: ssrc, endNumber: unlimited}
+	h.chosenSSRCs[ssrc], h.streams = true, append(h.streams, stream)
+	return stream
 }
 
 // OpenStream returns a stream on a new SSRC, whose numbers start at 0. The nonces of an RTX SSRC would be safe too, but

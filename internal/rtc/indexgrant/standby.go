@@ -68,3 +68,13 @@ func (s *Standby[M]) Release() (release Release, isReleased bool) {
 	s.hasEnded = true
 	return Release{s.token}, true
 }
+
+// CountPins returns for how many streams FindPin has a mapping at number.
+func (s *Standby[M]) CountPins(number uint64) (count int) {
+	for ssrc := range s.checkpoints {
+		if mapping, _ := s.FindPin(ssrc, number); !isZero(mapping) {
+			count++
+		}
+	}
+	return count
+}

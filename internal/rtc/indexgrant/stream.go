@@ -49,6 +49,12 @@ func (s *Stream[M]) SSRC() uint32 { return s.ssrc }
 // NextNumber returns the lowest number above all that this replica has used.
 func (s *Stream[M]) NextNumber() uint64 { return s.nextNumber }
 
+// GetRun returns the current mapping and its first number. After an activation, that is the pin.
+func (s *Stream[M]) GetRun() (mapping M, firstNumber uint64) { return s.runMapping, s.firstRunNumber }
+
+// RolloverOffset returns the difference between this replica's indexes and numbers.
+func (s *Stream[M]) RolloverOffset() uint64 { return s.rolloverOffset }
+
 // AssignIndex returns the index under which to encrypt the packet that mapping gives number, or false if the packet must
 // not be sent. A number may be repeated within the current run of one mapping. The caller must then build the same datagram.
 func (s *Stream[M]) AssignIndex(number uint64, mapping M) (index uint64, isAllowed bool) {

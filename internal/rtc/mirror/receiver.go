@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/rand/v2"
 	"time"
@@ -24,8 +25,9 @@ type Receiver struct {
 type standbyTransport struct {
 	standby *indexgrant.Standby[Mapping]
 	// session is nil until the association has arrived.
-	session *transport.Session
-	uplinks map[uint32]uplinkState
+	session     *transport.Session
+	association Association
+	uplinks     map[uint32]uplinkState
 }
 
 // NewReceiver returns a Receiver that draws its tokens from random, which must be unpredictable.
@@ -89,7 +91,8 @@ func (t *standbyTransport) adoptAssociation(association *Association) error {
 	if err != nil {
 		return err
 	}
-	t.session = transport.NewSession()
+	t.session, t.association = transport.NewSession(), *association
+	t.association.Keys = bytes.Clone(association.Keys)
 	t.session.SetKeys(keys)
 	t.session.UsesPacketIDs, t.session.UsesParity, t.session.RepeatsDatagrams = association.UsesPacketIDs, association.UsesParity, association.RepeatsDatagrams
 	return nil

@@ -65,13 +65,30 @@ func NewSender(epoch int64, random *rand.Rand) *Sender {
 
 // OpenTransport adds a transport that has keys.
 func (s *Sender) OpenTransport(association Association) *Transport {
-	s.lastID++
-	t := &Transport{
-		sender: s, id: s.lastID, unsentAssociation: &association,
-		holder: indexgrant.NewHolder[Mapping](s.random.Uint32()), uplinks: map[uint32]uplinkState{},
-	}
-	s.transports = append(s.transports, t)
+	return s.addTransport(s.lastID+1, association, indexgrant.NewHolder[Mapping](0))
+}
+
+func (s *Sender) addTransport(id uint64, association Association, holder *indexgrant.Holder[Mapping]) *Transport {
+	t := &Transport{sender: s, id: id, association: association, holder: holder, uplinks: map[uint32]uplinkState{}}
+	s.transports, s.lastID = append(s.transports, t), max(s.lastID, id)
 	return t
+}
+
+// Redirect starts again with another standby, or with one that has lost its state. A transport whose earlier grant is
+// still open is mirrored only after ReceiveClaim.
+func (s *Sender) Redirect(epoch int64) {
+	s.epoch, s.next, s.pending, s.sampleBytes = epoch, message{session: s.random.Uint64()}, nil, 0
+	for _, t := range s.transports {
+		*t = Transport{sender: s, id: t.id, association: t.association, holder: t.holder, uplinks: map[uint32]uplinkState{}}
+	}
+}
+
+// ReceiveClaim is indexgrant.Holder.ReceiveClaim for every transport. The caller must then Redirect s.
+func (s *Sender) ReceiveClaim(now time.Time, previousEpoch int64) {
+	for _, t := range s.transports {
+		t.holder.ReceiveClaim(previousEpoch)
+	}
+	s.deferred = slices.DeleteFunc(s.deferred, func(d *Downlink) bool { return d.endDeferral(now) })
 }
 
 // CloseTransport makes the standby drop t with its keys.
@@ -132,7 +149,7 @@ func (s *Sender) GetMessage() []byte {
 }
 
 // ReceiveReply takes the reply to the last result of GetMessage. If it returns false, the standby has lost its state, and
-// needs a new Sender.
+// needs Redirect.
 func (s *Sender) ReceiveReply(now time.Time, data []byte) (canContinue bool) {
 	r, err := decode(data, visitReply)
 	if err != nil || r.isRefused {
@@ -142,6 +159,7 @@ func (s *Sender) ReceiveReply(now time.Time, data []byte) (canContinue bool) {
 	for _, issued := range r.tokens {
 		if t := s.findTransport(issued.transportID); t != nil && !t.isGranted {
 			t.isGranted = t.holder.OpenGrant(issued.token, s.epoch) == nil
+			t.hasUnsentAssociation = t.isGranted
 		}
 	}
 	for _, a := range r.acknowledgements {

@@ -15,7 +15,8 @@ type Transport struct {
 	holder *indexgrant.Holder[Mapping]
 	// isAnnounced tells that a message has asked for a token, and isGranted that the token has arrived.
 	isAnnounced, isGranted bool
-	unsentAssociation      *Association
+	association            Association
+	hasUnsentAssociation   bool
 	// uplinks has what the standby has been sent, by SSRC.
 	uplinks map[uint32]uplinkState
 	// change has the uplinks for the next message.
@@ -62,7 +63,9 @@ func (t *Transport) takeChange() (change transportChange, isNeeded bool) {
 		return transportChange{id: t.id}, isNeeded
 	}
 	change, t.change = t.change, transportChange{}
-	change.id, change.association, t.unsentAssociation = t.id, t.unsentAssociation, nil
+	if change.id = t.id; t.hasUnsentAssociation {
+		change.association, t.hasUnsentAssociation = &t.association, false
+	}
 	if update, isNeeded := t.holder.GetUpdate(); isNeeded {
 		change.update = new(update)
 	}
@@ -106,16 +109,19 @@ func (d *Downlink) RecordPacket(now time.Time, number uint64, mapping Mapping) (
 	if _, isAllowed = d.stream.AssignIndex(number, mapping); isAllowed {
 		return true
 	}
-	if s := d.transport.sender; d.deferredAt.IsZero() {
+	isFirst := d.deferredAt.IsZero()
+	if s := d.transport.sender; isFirst {
 		d.deferredAt, s.deferred = now, append(s.deferred, d)
 		d.stream.SetPinning(false)
 		s.counts.Deferrals++
 	}
-	d.deferredNumber, d.deferredMapping = number, mapping
+	if isFirst || mapping != d.deferredMapping {
+		d.deferredNumber, d.deferredMapping = number, mapping
+	}
 	return false
 }
 
-// endDeferral records the last refused packet, if the grant now allows that or a later one has been allowed.
+// endDeferral records the first refused packet, if the grant now allows that or a later one has been allowed.
 func (d *Downlink) endDeferral(now time.Time) (hasEnded bool) {
 	if _, isAllowed := d.stream.AssignIndex(d.deferredNumber, d.deferredMapping); !isAllowed && d.stream.NextNumber() <= d.deferredNumber {
 		return false

@@ -24,11 +24,21 @@ func (s *Sender) GetNextIndex() uint64 { return s.nextIndex }
 // ContinueSender returns a Sender that continues another one's segment with offsets. It sends no source packet below
 // minSourceIndex, and expects nextSourceIndex next.
 func ContinueSender(stream table.Stream, offsets Offsets, minSourceIndex, nextSourceIndex uint64) *Sender {
+	nextIndex := max(minSourceIndex, nextSourceIndex) + offsets.Index
 	return &Sender{
 		stream: stream, hasSegment: true, minSourceIndex: minSourceIndex,
 		indexOffset: offsets.Index, timestampOffset: offsets.Timestamp, shift: offsets.Shift,
-		position: position{nextIndex: max(minSourceIndex, nextSourceIndex) + offsets.Index},
+		position: position{nextIndex: nextIndex},
+		// The packets of the outage arrive after newer ones, and share their transport-wide numbers.
+		TransportNumbers: NumberHistory{ring: make([]uint16, minNumberCount), firstIndex: nextIndex, nextIndex: nextIndex},
 	}
+}
+
+// SkipTo ends the segment, and makes the next one start on the output index nextIndex, unless s has passed that. Like
+// Restart it takes the lowest source index of that segment, which it raises to the current one's.
+func (s *Sender) SkipTo(nextIndex, minSourceIndex uint64) {
+	s.nextIndex = max(s.nextIndex, nextIndex)
+	s.Restart(max(minSourceIndex, s.minSourceIndex))
 }
 
 // GetRepairStart returns the lowest index that r still expects: that of its first missing packet, or NextIndex.
@@ -41,7 +51,7 @@ func (r *Receiver) GetRepairStart() uint64 {
 
 // ContinueReceiver returns a Receiver that continues another one, whose GetRepairStart was nextIndex.
 func ContinueReceiver(stream table.Stream, nextIndex uint64) Receiver {
-	return Receiver{stream: stream, nextIndex: nextIndex}
+	return Receiver{stream: stream, nextIndex: nextIndex, isRestarting: true, statistics: receiverStatistics{firstIndex: nextIndex}}
 }
 
 // ContinueReplayWindow returns a window that accepts no index below nextIndex.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/pion/rtcp"
 	"github.com/pion/srtp/v3"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
@@ -52,5 +53,27 @@ func (s *Session) GetUnboundNextIndex(ssrc uint32) uint64 {
 // ContinueInbound is OpenInbound for a stream that another node has received below nextIndex.
 func (s *Session) ContinueInbound(stream table.Stream, nextIndex uint64) *Inbound {
 	s.ExpectInbound(stream)
-	return &Inbound{Receiver: rtpstream.ContinueReceiver(stream, nextIndex), window: rtpstream.ContinueReplayWindow(nextIndex)}
+	return &Inbound{Receiver: rtpstream.ContinueReceiver(stream, nextIndex), window: rtpstream.ContinueReplayWindow(nextIndex), isContinued: true}
+}
+
+// ContinueUnbound restores the result of GetUnboundNextIndex, without which RTX fails authentication after its first rollover.
+func (s *Session) ContinueUnbound(ssrc uint32, nextIndex uint64) {
+	s.unopenedInbound.addWindow(ssrc, rtpstream.ContinueReplayWindow(nextIndex), maxClosedInboundCount)
+}
+
+// SetFeedbackSSRC must precede the first SRTCP packet. ssrc must be one that no other node uses under these keys.
+func (s *Session) SetFeedbackSSRC(ssrc uint32) { s.feedbackSSRC = ssrc }
+
+// BuildOutageNACK asks for the packetCount packets that follow those that inbound has received, unless that is unsafe.
+func (s *Session) BuildOutageNACK(inbound *Inbound, packetCount uint64) []rtcp.Packet {
+	if inbound.NextIndex() == 0 || !s.isRetransmissionSafe(inbound) {
+		return nil
+	}
+	var sequenceNumbers []uint16
+	for distance := range packetCount {
+		sequenceNumbers = append(sequenceNumbers, uint16(inbound.NextIndex()+distance))
+	}
+	return []rtcp.Packet{&rtcp.TransportLayerNack{
+		SenderSSRC: s.feedbackSSRC, MediaSSRC: inbound.Stream().SSRC, Nacks: rtcp.NackPairsFromSequenceNumbers(sequenceNumbers),
+	}}
 }

@@ -68,7 +68,7 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 		packet.Payload = append(buffer, packet.Payload...)[len(buffer):]
 		stream.Codec.ShiftNumbers(packet.Payload, packet.Shift)
 	}
-	return s.keys.localRTP.sealRTP(buffer, packet.Payload, stream.SSRC, packet.Index)
+	return s.keys.localRTP.sealRTP(buffer, packet.Payload, stream.SSRC, packet.Index+uint64(packet.RolloverShift)*rtpstream.SequenceNumberCount)
 }
 
 func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.NumberHistory, packet rtpstream.Packet) (number uint16, found bool) {
@@ -112,15 +112,23 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 		}
 		return ErrReplayed
 	}
-	inbound.failureCount = 0
-	s.recordArrival(now, &packet.Header, stream.Extensions.TransportSequence)
-	if !removePadding(packet) {
+	inbound.failureCount, inbound.isContinued = 0, false
+	plaintext.IsNewest = index+1 == inbound.window.NextIndex()
+	isValid, isNew := removePadding(packet), true
+	if s.FollowsAdvances && isValid {
+		index, isNew = inbound.acceptNumber(index)
+	}
+	if inbound.numbering == nil || !inbound.numbering.awaitsAdvance {
+		s.recordArrival(now, &packet.Header, stream.Extensions.TransportSequence)
+	}
+	if !isValid {
 		return ErrMalformed
+	} else if !isNew {
+		return ErrReplayed
 	}
 	if err := plaintext.readPacket(stream, index); err != nil {
 		return err
 	}
-	plaintext.IsNewest = index+1 == inbound.window.NextIndex()
 	if s.UsesPacketIDs && !stream.IsVideo() {
 		plaintext.Packet.ID = ReadPacketID(packet)
 	}

@@ -11,6 +11,8 @@ const (
 	// maxRTXLead is how far an RTX packet may be ahead of its stream's newest packet. A sender also uses RTX as padding,
 	// so one can replace a lost packet before any gap is visible. A larger lead is the misread number of an old packet.
 	maxRTXLead = 128
+	// maxContinuedRTXLead applies after a takeover, whose NACK is answered before any original packet arrives.
+	maxContinuedRTXLead = 4096
 )
 
 // ReceiveRTX takes a packet that ReceiveUnboundRTP has accepted into plaintext, and whose SSRC retransmits inbound.
@@ -32,7 +34,11 @@ func (s *Session) ReceiveRTX(now time.Time, inbound *Inbound, plaintext *Plainte
 	packet.SequenceNumber, packet.Payload = binary.BigEndian.Uint16(packet.Payload), packet.Payload[originalSequenceBytes:]
 	// Only an original packet authenticates its rollover counter, so none of a stream's first may be a retransmission.
 	index := inbound.window.EstimateIndex(packet.SequenceNumber)
-	if inbound.NextIndex() == 0 || index >= inbound.NextIndex()+maxRTXLead || !inbound.window.Accept(index) {
+	maxLead := uint64(maxRTXLead)
+	if inbound.isContinued {
+		maxLead = maxContinuedRTXLead
+	}
+	if inbound.NextIndex() == 0 || index >= inbound.NextIndex()+maxLead || !inbound.window.Accept(index) {
 		return ErrReplayed
 	}
 	if err := plaintext.readPacket(stream, index); err != nil {

@@ -39,6 +39,10 @@ type Session struct {
 	// RepeatsDatagrams tells that the other end's retransmissions are identical to their originals. The caller sets it.
 	RepeatsDatagrams bool
 
+	// FollowsAdvances tells that the other end may move to another node, which continues the numbers under a higher
+	// rollover counter. The caller sets it before the first packet.
+	FollowsAdvances bool
+
 	keys          *Keys
 	senders       rtpstream.SenderRegistry
 	closedInbound windowHistory
@@ -62,6 +66,10 @@ type Inbound struct {
 	rtpstream.Receiver
 	window       rtpstream.ReplayWindow
 	failureCount uint64
+	// numbering is nil unless the session FollowsAdvances.
+	numbering *numbering
+	// isContinued lasts from ContinueInbound until the first original packet.
+	isContinued bool
 	// decoder is nil unless parity may follow for the newest frame.
 	decoder *parity.Decoder
 }

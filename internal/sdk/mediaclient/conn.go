@@ -5,7 +5,9 @@ package mediaclient
 import (
 	"context"
 	"errors"
+	"maps"
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -40,6 +42,8 @@ const (
 type Config struct {
 	Certificate   *transport.Certificate
 	Local, Remote sdp.Endpoint
+	// MayMove allows MoveTo.
+	MayMove bool
 	// Dial returns a connected socket for the network "udp" or "tcp". The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnPacket gets each packet at most once, in arrival order, one call at a time. packet is valid
@@ -116,6 +120,7 @@ func Connect(config Config) *Conn {
 			c.path.WriteDatagram(datagram)
 		},
 	})
+	c.session.FollowsAdvances = config.MayMove
 	c.reader.conn, c.session.UsesParity, c.session.RepeatsDatagrams = c, true, true
 	go c.runHandshake(ctx)
 	go c.runControlLoop(ctx)
@@ -154,6 +159,15 @@ func (c *Conn) Rebind() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.path.dialAt = time.Now()
+	c.wakeControlLoop()
+}
+
+// MoveTo is Rebind to another node, which continues the transport with the same credentials and keys. It causes no keyframe.
+func (c *Conn) MoveTo(candidates []netip.AddrPort) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.config.Remote.Candidates, c.path.candidateIndex, c.path.isMoving, c.path.dialAt = candidates, 0, true, time.Now()
+	c.session.ExpectAdvances(maps.Values(c.receivers))
 	c.wakeControlLoop()
 }
 

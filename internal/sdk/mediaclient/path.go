@@ -53,6 +53,8 @@ type path struct {
 	// candidateIndex is the remote candidate of socket, which isTCP tells apart from the UDP one.
 	candidateIndex int
 	isTCP          bool
+	// isMoving lasts from MoveTo until its socket replaces the previous one.
+	isMoving bool
 	// isUDPFiltered tells that UDP has answered checks, but has not carried the handshake.
 	isUDPFiltered bool
 	// prefersTCP tells that TCP has replaced such a socket. No check can show that the filter is gone, so UDP is
@@ -168,7 +170,10 @@ func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
 	if p.silence = (silenceDetector{}); c.state == Connected {
 		p.checkTimeout = switchCheckTimeout
 	}
-	c.requestEarlyKeyframes()
+	if !p.isMoving {
+		c.requestEarlyKeyframes()
+	}
+	p.isMoving = false
 }
 
 // replaceBrokenSocket dials again if socket is still the current one, as when the system has closed it.

@@ -1,0 +1,242 @@
+package forward
+
+import (
+	"bytes"
+	"encoding/binary"
+	"net"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/srtp/v3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
+)
+
+// movingCall has a camera and a microphone with one subscriber each, on real sockets. Each replica is an engine.
+type movingCall struct {
+	t                       *testing.T
+	active                  *testRoom
+	publishers, subscribers []*testClient
+	// isStandbySilent drops the mirror's messages.
+	isStandbySilent atomic.Bool
+
+	mutex sync.Mutex
+	// datagrams has every SRTP datagram that has reached each subscriber's sockets.
+	datagrams [2][][]byte
+	keys      [2][]byte
+}
+
+func startMovingRoom(t *testing.T) *testRoom {
+	return startRoomWithConfig(t, udp.Listen, Config{BindIPs: []netip.Addr{loopbackIP}, MovesTransports: true})
+}
+
+func startMovingCall(t *testing.T) *movingCall {
+	c := &movingCall{t: t, active: startMovingRoom(t)}
+	for i, trackID := range []string{camera, microphone} {
+		c.publishers, c.subscribers = append(c.publishers, c.active.addPublisher(trackID)), append(c.subscribers, c.active.addSubscriber(trackID))
+		c.subscribers[i].setFilter(func(_ net.Conn, isOutgoing bool, datagram []byte) bool {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			if !isOutgoing && transport.Classify(datagram) == transport.SRTP {
+				c.datagrams[i] = append(c.datagrams[i], bytes.Clone(datagram))
+			}
+			return false
+		})
+	}
+	c.active.connectClients()
+	c.active.runOnWorker(func() {
+		for i, subscriber := range c.subscribers {
+			c.keys[i] = c.active.router.peers[peerKey{subscriber.entry.ID, subscriber.entry.RemoteFingerprint}].session.ExportKeys()
+		}
+	})
+	for _, publisher := range c.publishers {
+		publisher.sendPacket(true)
+	}
+	c.sendPackets(10)
+	c.requireAllPackets()
+	return c
+}
+
+func (c *movingCall) sendPackets(count int) {
+	for range count {
+		for _, publisher := range c.publishers {
+			publisher.sendPacket(false)
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+// requireAllPackets requires each packet once, under the sequence number that the first node would have given it.
+func (c *movingCall) requireAllPackets() {
+	for i, subscriber := range c.subscribers {
+		packets := subscriber.waitForPackets(c.publishers[i].sentCount)
+		slices.SortFunc(packets, func(a, b receivedPacket) int { return int(a.number) - int(b.number) })
+		require.Len(c.t, packets, int(c.publishers[i].sentCount))
+		for number, packet := range packets {
+			require.EqualValues(c.t, number, packet.number)
+			require.EqualValues(c.t, number, packet.sequenceNumber)
+		}
+	}
+}
+
+// addStandby returns once the standby has acknowledged a pin of both downlinks.
+func (c *movingCall) addStandby() *testRoom {
+	standby := startMovingRoom(c.t)
+	standby.clients, standby.activation = c.active.clients, table.Activation{}
+	standby.applyEntries()
+	c.isStandbySilent.Store(false)
+	c.active.SetMirror(&MirrorConfig{Epoch: c.active.activation.Epoch, Send: func(call MirrorCall) {
+		if !c.isStandbySilent.Load() {
+			reply, _ := standby.ReceiveMirror(call.Message)
+			call.Finish(reply)
+		}
+	}})
+	waitUntil(c.t, "the standby has both pins", func() bool {
+		c.sendPackets(1)
+		standby.standbyMirror.mutex.Lock()
+		defer standby.standbyMirror.mutex.Unlock()
+		receiver := standby.standbyMirror.receiver
+		return receiver != nil && receiver.CountPins(uint64(c.publishers[0].sentCount)) == 2
+	})
+	return standby
+}
+
+func (c *movingCall) moveTo(next *testRoom) {
+	next.activation = table.Activation{Epoch: c.active.activation.Epoch, Number: 1}
+	next.applyEntries()
+	for _, client := range next.clients {
+		client.conn.MoveTo(next.Candidates())
+	}
+	c.active = next
+}
+
+func (c *movingCall) winClaim() {
+	epoch := c.active.activation.Epoch
+	c.active.ReceiveClaim(epoch)
+	c.active.activation = table.Activation{Epoch: epoch + 1}
+	c.active.runOnWorker(func() {})
+	c.active.applyEntries()
+}
+
+// pauseRoom returns the function that wakes r.
+func (c *movingCall) pauseRoom(r *testRoom) (wake func()) {
+	isPaused, woken := make(chan struct{}), make(chan struct{})
+	r.submitTask(func() { close(isPaused); <-woken })
+	<-isPaused
+	wake = sync.OnceFunc(func() { close(woken) })
+	c.t.Cleanup(wake)
+	return wake
+}
+
+// auditNonces finds the rollover counter of each datagram by trial, with an independent implementation. It returns the counters in use.
+func (c *movingCall) auditNonces() (rolloverCounters map[uint32]bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	rolloverCounters = map[uint32]bool{}
+	for i, datagrams := range c.datagrams {
+		byIndex := map[uint64][]byte{}
+		for _, datagram := range datagrams {
+			counter := uint32(0)
+			for ; ; counter++ {
+				require.Less(c.t, counter, uint32(20), "the datagram is not authentic")
+				context, err := srtp.CreateContext(c.keys[i][2:18], c.keys[i][18:30], srtp.ProtectionProfileAeadAes128Gcm)
+				require.NoError(c.t, err)
+				context.SetROC(transport.ReadSSRC(datagram), counter)
+				if _, err := context.DecryptRTP(nil, datagram, nil); err == nil {
+					break
+				}
+			}
+			index := uint64(counter)<<16 | uint64(binary.BigEndian.Uint16(datagram[2:]))
+			if previous, found := byIndex[index]; found {
+				require.Equal(c.t, previous, datagram, "two datagrams have the index %d", index)
+			}
+			byIndex[index], rolloverCounters[counter] = datagram, true
+		}
+	}
+	return rolloverCounters
+}
+
+func (c *movingCall) requireNoKeyframeRequest() {
+	require.Zero(c.t, c.active.engine.Stats().KeyframeRequests)
+	require.False(c.t, c.publishers[0].keyframeRequested.Load())
+}
+
+func TestPlannedMovesLoseNoPacketAndNeedNoKeyframe(t *testing.T) {
+	c := startMovingCall(t)
+	c.publishers[0].drainKeyframeRequests()
+	for range 3 {
+		c.moveTo(c.addStandby())
+		c.sendPackets(20)
+		c.requireAllPackets()
+		c.winClaim()
+		c.sendPackets(200)
+		c.requireNoKeyframeRequest()
+	}
+	c.requireAllPackets()
+	require.Len(t, c.auditNonces(), 4)
+}
+
+func TestPausedReplicaThatWakesReusesNoNonce(t *testing.T) {
+	c := startMovingCall(t)
+	c.publishers[0].drainKeyframeRequests()
+	previous, standby := c.active, c.addStandby()
+	wake := c.pauseRoom(previous)
+	c.sendPackets(50)
+	c.moveTo(standby)
+	c.sendPackets(20)
+	c.requireAllPackets()
+
+	sentCount := previous.engine.Stats().PacketsOut
+	wake()
+	previous.waitForStats("the previous replica has sent its backlog", func(s Stats) bool { return s.PacketsOut >= sentCount+50 })
+	c.sendPackets(20)
+	c.requireAllPackets()
+	c.requireNoKeyframeRequest()
+	require.Len(t, c.auditNonces(), 2)
+}
+
+func TestDeadStandbyCostsNoPacketAndNoKeyframe(t *testing.T) {
+	c := startMovingCall(t)
+	c.addStandby()
+	c.isStandbySilent.Store(true)
+	c.sendPackets(20)
+	c.winClaim()
+	c.sendPackets(20)
+	c.requireAllPackets()
+
+	c.publishers[0].drainKeyframeRequests()
+	c.moveTo(c.addStandby())
+	c.sendPackets(20)
+	c.requireAllPackets()
+	c.requireNoKeyframeRequest()
+	require.Len(t, c.auditNonces(), 4)
+}
+
+func TestNewMappingIsNotSilencedByASilentStandby(t *testing.T) {
+	for _, isSilent := range []bool{false, true} {
+		c := startMovingCall(t)
+		c.addStandby()
+		c.isStandbySilent.Store(isSilent)
+		publisher, subscriber := c.publishers[1], c.subscribers[1]
+		before := subscriber.waitForPackets(publisher.sentCount)
+		publisher.entry.Uplinks[0].SSRC++
+		c.active.applyEntries()
+		c.sendPackets(5)
+
+		packets := subscriber.waitForPackets(publisher.sentCount)[len(before):]
+		gap := int(packets[0].sequenceNumber) - len(before)
+		require.Len(t, packets, 5)
+		if isSilent {
+			require.Greater(t, gap, 4096, "the pinned numbers are skipped")
+		}
+		t.Logf("the gap is %d numbers with isSilent=%t", gap, isSilent)
+		c.auditNonces()
+	}
+}
