@@ -25,14 +25,16 @@ func (r *Replica) handleAttach(attach Attach) {
 }
 
 func (w *writer) handleUnknownSession(attach Attach, hash room.SecretHash) {
-	switch ended, hasEnded := w.state.FindEndedSession(hash); {
+	switch ended, hasEnded := w.replica.state.FindEndedSession(hash); {
 	case hasEnded:
 		w.refuseHello(attach, hash, &ended.Reason)
 	case attach.Hello.Join != nil:
-		w.queue = append(w.queue, command{hash: hash, identity: attach.Claims.Identity, join: &attach, queuedAt: w.uptime, heartbeatAt: w.uptime})
+		w.queue = append(w.queue, command{
+			hash: hash, identity: attach.Claims.Identity, join: &attach, queuedAt: w.replica.uptime, heartbeatAt: w.replica.uptime,
+		})
 	case w.write != nil && w.write.batch != nil && !w.write.endsSession(hash):
 		// The write creates the session. Its client has canceled that join, and resumes in order to leave.
-		w.sendError(attach.Connection, protocol.Errorf(protocol.CodeRetry, "the commit of the join is unresolved"))
+		w.replica.sendError(attach.Connection, protocol.Errorf(protocol.CodeRetry, "the commit of the join is unresolved"))
 	default:
 		// This needs no commit: a join that committed under this epoch or an earlier one is part of the state.
 		w.withdrawQueuedJoins(hash)
@@ -41,8 +43,8 @@ func (w *writer) handleUnknownSession(attach Attach, hash room.SecretHash) {
 }
 
 func (w *writer) refuseHello(attach Attach, hash room.SecretHash, err *protocol.Error) {
-	w.sendError(attach.Connection, err)
-	w.addTransition(Transition{
+	w.replica.sendError(attach.Connection, err)
+	w.replica.addTransition(Transition{
 		Kind: TransitionSessionRefused, Identity: attach.Claims.Identity, SessionID: hash.DeriveSessionID(),
 		Reason: string(err.Code), Detail: err.Message,
 	})
@@ -95,20 +97,20 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 func (w *writer) welcomeSession(session *session, attach Attach) {
 	hello := attach.Hello
 	session.hasResponded, session.waitsElsewhereUntil = true, 0
-	welcome, reason := w.buildWelcome(session), reasonResumed
+	welcome, reason := w.replica.buildWelcome(session), reasonResumed
 	if hello.Join != nil {
-		welcome.Participants, welcome.RoomInfo, reason = w.state.ListParticipantsFor(session.identity), w.state.Room, reasonJoined
+		welcome.Participants, welcome.RoomInfo, reason = w.replica.state.ListParticipantsFor(session.identity), w.replica.state.Room, reasonJoined
 	}
 	if attach.Tunnel.URL != "" {
 		reason = reasonTunneled
 	}
-	w.addSessionTransition(session, TransitionSessionAttached, reason, attach.Tunnel.URL)
-	w.sendToSession(session, protocol.ServerMessage{Welcome: welcome})
+	w.replica.addSessionTransition(session, TransitionSessionAttached, reason, attach.Tunnel.URL)
+	w.replica.sendToSession(session, protocol.ServerMessage{Welcome: welcome})
 	if w.status.Degraded {
-		w.sendHeartbeat(session, protocol.Heartbeat{})
+		w.replica.sendHeartbeat(session, protocol.Heartbeat{})
 	}
 	if resume := hello.Resume; resume != nil {
-		w.sendEvents(session, w.log.getEventsAfter(resume.Sequence))
+		w.replica.sendEvents(session, w.log.getEventsAfter(resume.Sequence))
 		for _, request := range resume.Requests {
 			w.handleRequest(session, request)
 		}

@@ -45,23 +45,23 @@ func (w *writer) startWrite() {
 	if w.write != nil {
 		return
 	}
-	commit := store.Commit{Fence: store.Fence{Room: w.config.Room, Epoch: w.position.Epoch, NextIndex: w.log.lastIndex + 1}}
+	commit := store.Commit{Fence: store.Fence{Room: w.replica.config.Room, Epoch: w.replica.position.Epoch, NextIndex: w.log.lastIndex + 1}}
 	if w.startIdleWrite(commit.Fence) {
 		return
 	}
 
-	batch := w.beginBatch()
+	batch := w.replica.beginBatch()
 	commands := w.decideCommands(batch)
 	w.decideSessionChanges(batch)
 	w.appendWebhooks(batch)
-	w.outbox.SaveCursor(batch, w.uptime)
+	w.outbox.SaveCursor(batch, w.replica.uptime)
 	if len(batch.Batch.Records) == 0 && len(batch.Batch.FinishedWebhooks) == 0 {
 		w.answerCommands(commands)
 		return
 	}
-	addHistoryChanges(&commit, batch, w.state.History, false)
-	batch.UpdatePendingRecording(&commit, w.state)
-	commit.Data, commit.ChangesVersion = batch.Batch.Encode(), batch.State.DescribeVersion() != w.state.DescribeVersion()
+	addHistoryChanges(&commit, batch, w.replica.state.History, false)
+	batch.UpdatePendingRecording(&commit, w.replica.state)
+	commit.Data, commit.ChangesVersion = batch.Batch.Encode(), batch.State.DescribeVersion() != w.replica.state.DescribeVersion()
 	if w.log.isSnapshotDue() {
 		commit.Snapshot = batch.State.EncodeSnapshot()
 		commit.TrimBelow = w.log.findTrimIndex(w.getTrimmableSequence(batch.State))
@@ -70,18 +70,18 @@ func (w *writer) startWrite() {
 		// The snapshot stays due, and goes with a smaller batch.
 		commit.Snapshot, commit.TrimBelow = nil, 0
 	}
-	w.write = &write{commit: commit, batch: batch, commands: commands, startedAt: w.uptime}
+	w.write = &write{commit: commit, batch: batch, commands: commands, startedAt: w.replica.uptime}
 	w.emitWrite()
 }
 
 // getTrimmableSequence returns the last event that neither the outbox nor a session that stays live in
 // next still needs.
 func (w *writer) getTrimmableSequence(next room.State) uint64 {
-	sequence := w.state.Sequence
+	sequence := w.replica.state.Sequence
 	if oldest, found := w.outbox.FindOldest(); found {
 		sequence = oldest.Sequence - 1
 	}
-	for _, session := range w.sessions {
+	for _, session := range w.replica.sessions {
 		if _, live := next.FindSession(session.hash); live {
 			sequence = min(sequence, session.appliedSequence)
 		}
@@ -92,11 +92,11 @@ func (w *writer) getTrimmableSequence(next room.State) uint64 {
 func (w *writer) emitWrite() {
 	switch {
 	case w.write.batch != nil:
-		w.effects.Commit = &w.write.commit
+		w.replica.effects.Commit = &w.write.commit
 	case w.write.release != nil:
-		w.effects.Release = w.write.release
+		w.replica.effects.Release = w.write.release
 	default:
-		w.effects.Delete = &w.write.commit.Fence
+		w.replica.effects.Delete = &w.write.commit.Fence
 	}
 }
 
@@ -104,17 +104,17 @@ func (w *writer) handleWriteResult(err error) {
 	resolved := w.write
 	switch {
 	case store.IsPermanent(err):
-		w.fail(err)
+		w.replica.fail(err)
 	case errors.Is(err, store.ErrFenced):
-		w.endOwnership(nil)
+		w.replica.endOwnership(nil)
 	case err != nil:
-		resolved.failed, resolved.failedAt = true, w.uptime
+		resolved.failed, resolved.failedAt = true, w.replica.uptime
 	case resolved.release != nil:
 		w.endIdleRoom(TransitionRoomReleased)
 	case resolved.batch == nil:
 		w.endIdleRoom(TransitionRoomDeleted)
 	default:
-		w.write, w.usualWriteDuration = nil, min(max(w.uptime-resolved.startedAt, w.usualWriteDuration*3/4), maxUsualWriteDuration)
+		w.write, w.usualWriteDuration = nil, min(max(w.replica.uptime-resolved.startedAt, w.usualWriteDuration*3/4), maxUsualWriteDuration)
 		w.publishCommit(resolved)
 	}
 }
@@ -123,36 +123,36 @@ func (w *writer) handleWriteResult(err error) {
 func (w *writer) publishCommit(saved *write) {
 	w.messenger.flushLossy()
 	events := saved.batch.Batch.Events()
-	w.state, w.hasUrgentMessages = saved.batch.State, true
-	w.position.Index, w.awaitsFirstCommit = saved.commit.NextIndex, false
-	w.effects.Committed = &Committed{Position: w.position, State: w.state, Batch: saved.commit.Data}
+	w.replica.state, w.replica.hasUrgentMessages = saved.batch.State, true
+	w.replica.position.Index, w.awaitsFirstCommit = saved.commit.NextIndex, false
+	w.replica.effects.Committed = &Committed{Position: w.replica.position, State: w.replica.state, Batch: saved.commit.Data}
 	w.log.appendCommit(saved.commit, events)
 	w.outbox.Append(saved.batch.Batch.Webhooks())
-	for _, session := range w.sessions {
+	for _, session := range w.replica.sessions {
 		visibleCount := uint64(len(events))
-		if ended, hasEnded := w.state.FindEndedSession(session.hash); hasEnded {
-			visibleCount -= w.state.Sequence - ended.LastSequence
+		if ended, hasEnded := w.replica.state.FindEndedSession(session.hash); hasEnded {
+			visibleCount -= w.replica.state.Sequence - ended.LastSequence
 		}
-		w.sendEvents(session, events[:visibleCount])
+		w.replica.sendEvents(session, events[:visibleCount])
 	}
 	for _, command := range saved.commands {
 		if command.outcome != nil {
-			w.sendOutcome(w.findSession(command.hash), *command.outcome)
+			w.replica.sendOutcome(w.replica.findSession(command.hash), *command.outcome)
 		}
 	}
 	w.reportEndedSessions()
-	w.reconcileSessions(w.state.Sequence - uint64(len(events)))
-	w.refreshMedia(events)
+	w.replica.reconcileSessions(w.replica.state.Sequence - uint64(len(events)))
+	w.replica.refreshMedia(events)
 	w.answerCommands(saved.commands)
 }
 
 func (w *writer) isWriteStalled() bool {
-	return w.write != nil && w.uptime-w.write.startedAt >= stallTimeout
+	return w.write != nil && w.replica.uptime-w.write.startedAt >= stallTimeout
 }
 
 // retryWrite repeats a write whose outcome is unknown, and tells the clients that wait behind it.
 func (w *writer) retryWrite() {
-	if w.write != nil && w.write.failed && w.uptime-w.write.failedAt >= writeRetryDelay {
+	if w.write != nil && w.write.failed && w.replica.uptime-w.write.failedAt >= writeRetryDelay {
 		w.write.failed = false
 		w.emitWrite()
 	}
@@ -160,20 +160,20 @@ func (w *writer) retryWrite() {
 		return
 	}
 	// Unlike a request, a refused join or moderation leaves the queue. It would never commit if every write took that long.
-	if w.uptime-max(w.write.startedAt, w.write.abandonedAt) >= stallTimeout+w.usualWriteDuration {
-		w.write.abandonedAt = w.uptime
+	if w.replica.uptime-max(w.write.startedAt, w.write.abandonedAt) >= stallTimeout+w.usualWriteDuration {
+		w.write.abandonedAt = w.replica.uptime
 		for _, join := range w.takeWaitingJoins() {
-			w.sendError(join.Connection, errWriteStalled)
+			w.replica.sendError(join.Connection, errWriteStalled)
 		}
 		w.abandonModerations(errWriteStalled)
 	}
-	if w.uptime-w.write.stallReportedAt < stallTimeout {
+	if w.replica.uptime-w.write.stallReportedAt < stallTimeout {
 		return
 	}
-	w.write.stallReportedAt = w.uptime
+	w.write.stallReportedAt = w.replica.uptime
 	for _, command := range slices.Concat(w.write.commands, w.queue) {
 		if command.request != nil {
-			w.sendOutcome(w.findSession(command.hash), protocol.Outcome{RequestID: command.request.ID, Error: errWriteStalled})
+			w.replica.sendOutcome(w.replica.findSession(command.hash), protocol.Outcome{RequestID: command.request.ID, Error: errWriteStalled})
 		}
 	}
 }

@@ -15,14 +15,14 @@ const reconnectAllowance = 3 * time.Second
 // advanceExpiry counts elapsed against the sessions that are absent or lagging.
 func (w *writer) advanceExpiry(elapsed time.Duration) {
 	canCommit := !w.status.Degraded && !w.isWriteStalled()
-	for _, session := range w.sessions {
+	for _, session := range w.replica.sessions {
 		if !w.log.retainsExcess(session.appliedSequence) {
 			session.laggingFor = 0
 		} else if canCommit {
 			session.laggingFor += elapsed
 		}
 		if (session.connection == nil || w.hasOnlyMedia(session)) && canCommit && !w.status.MayHaveUnseenClients && !w.isWaitingElsewhere(session) {
-			session.absentFor += min(elapsed, max(w.uptime-session.getAbsenceStart(), 0))
+			session.absentFor += min(elapsed, max(w.replica.uptime-session.getAbsenceStart(), 0))
 		}
 	}
 }
@@ -39,11 +39,11 @@ func (s *session) getAbsenceStart() time.Duration {
 
 // reportEndedSessions tells each session that is no longer stored why it ended.
 func (w *writer) reportEndedSessions() {
-	for _, session := range w.sessions {
-		if ended, hasEnded := w.state.FindEndedSession(session.hash); hasEnded {
-			w.sendToSession(session, protocol.ServerMessage{Error: &ended.Reason})
-			w.detachSession(session)
-			w.addSessionTransition(session, TransitionSessionEnded, string(ended.Reason.Code), "")
+	for _, session := range w.replica.sessions {
+		if ended, hasEnded := w.replica.state.FindEndedSession(session.hash); hasEnded {
+			w.replica.sendToSession(session, protocol.ServerMessage{Error: &ended.Reason})
+			w.replica.detachSession(session)
+			w.replica.addSessionTransition(session, TransitionSessionEnded, string(ended.Reason.Code), "")
 			w.queue = slices.DeleteFunc(w.queue, func(queued command) bool { return queued.request != nil && queued.hash == session.hash })
 		}
 	}
@@ -51,12 +51,12 @@ func (w *writer) reportEndedSessions() {
 
 // decideSessionChanges adds the events that reconcile stored sessions with actual attachment.
 func (w *writer) decideSessionChanges(batch *room.BatchBuilder) {
-	decideCodecFallbacks(batch, w.sessions)
-	for _, session := range w.sessions {
-		session.rejected.recordCodecs(w.uptime, batch.State, session, w.isResponsive(session))
-		session.rejected.unpublishExpired(w.uptime, batch, session.identity)
+	decideCodecFallbacks(batch, w.replica.sessions)
+	for _, session := range w.replica.sessions {
+		session.rejected.recordCodecs(w.replica.uptime, batch.State, session, w.replica.isResponsive(session))
+		session.rejected.unpublishExpired(w.replica.uptime, batch, session.identity)
 		switch {
-		case session.absentFor >= w.config.ResumeWindow+reconnectAllowance && !w.status.AwaitsReports && !w.isWaitingElsewhere(session):
+		case session.absentFor >= w.replica.config.ResumeWindow+reconnectAllowance && !w.status.AwaitsReports && !w.isWaitingElsewhere(session):
 			batch.EndSession(session.hash, protocol.CodeSessionExpired)
 		case w.isLagging(session):
 			batch.EndSession(session.hash, protocol.CodeSessionLagging)
@@ -68,9 +68,9 @@ func (w *writer) decideSessionChanges(batch *room.BatchBuilder) {
 			w.decidePresence(batch, session, protocol.PresenceReconnecting)
 		case session.connection != nil || w.hasOnlyMedia(session):
 			w.decidePresence(batch, session, protocol.PresenceConnected)
-		case w.isHandoverImminent() && w.uptime-session.detachedAt < maxHandoverHoldDuration:
+		case w.isHandoverImminent() && w.replica.uptime-session.detachedAt < maxHandoverHoldDuration:
 			// The client may have left for the new owner.
-		case session.isInherited && w.uptime-w.startedAt < silenceTimeout:
+		case session.isInherited && w.replica.uptime-w.startedAt < silenceTimeout:
 			// A client without a link here needs a cold resume, and may still be served by the previous owner.
 		default:
 			w.decidePresence(batch, session, protocol.PresenceReconnecting)
@@ -81,16 +81,16 @@ func (w *writer) decideSessionChanges(batch *room.BatchBuilder) {
 // isLagging gives a session a whole resume window to release the log's excess, so that the changes of others
 // cannot end one that is only away.
 func (w *writer) isLagging(session *session) bool {
-	return session.laggingFor >= w.config.ResumeWindow+reconnectAllowance ||
+	return session.laggingFor >= w.replica.config.ResumeWindow+reconnectAllowance ||
 		session.hasResponded && len(w.log.getEventsAfter(session.appliedSequence)) > maxEventLag
 }
 
 func (w *writer) isTooOld(session *session) bool {
-	return w.config.MaxSessionAge > 0 && !session.joinedAt.IsZero() && w.now.Sub(session.joinedAt) >= w.config.MaxSessionAge
+	return w.replica.config.MaxSessionAge > 0 && !session.joinedAt.IsZero() && w.replica.now.Sub(session.joinedAt) >= w.replica.config.MaxSessionAge
 }
 
 func (w *writer) decidePresence(batch *room.BatchBuilder, session *session, presence protocol.Presence) {
-	if !w.limiter.isExhausted(session.identity, w.uptime) && batch.SetPresence(session.hash, presence) {
-		w.limiter.chargeCost(session.identity, presenceCost, w.uptime)
+	if !w.limiter.isExhausted(session.identity, w.replica.uptime) && batch.SetPresence(session.hash, presence) {
+		w.limiter.chargeCost(session.identity, presenceCost, w.replica.uptime)
 	}
 }

@@ -63,7 +63,7 @@ func (HoldNewStreams) applyTo(r *Replica) {
 
 func (w *writer) prepareHandover(request PrepareHandover) {
 	if w.handover.target == nil || w.handover.isOptional || *w.handover.target != request.Target {
-		w.handover.plannedAt = w.uptime
+		w.handover.plannedAt = w.replica.uptime
 	}
 	w.handover.isOptional = request.Optional
 	w.setHandoverTarget(&request.Target)
@@ -75,16 +75,16 @@ func (w *writer) cancelHandover() {
 }
 
 func (w *writer) setHandoverTarget(target *store.Node) {
-	w.handover.target, w.effects.Handover = target, &Handover{Epoch: w.position.Epoch, Target: target}
-	for _, session := range w.sessions {
-		w.sendHeartbeat(session, protocol.Heartbeat{Link: w.nameStandby(session)})
+	w.handover.target, w.replica.effects.Handover = target, &Handover{Epoch: w.replica.position.Epoch, Target: target}
+	for _, session := range w.replica.sessions {
+		w.replica.sendHeartbeat(session, protocol.Heartbeat{Link: w.nameStandby(session)})
 	}
 }
 
 func (w *writer) advanceHandover() {
 	switch {
 	case w.handover.target == nil:
-	case w.areClientsLinked(), !w.handover.isOptional && w.uptime-w.handover.plannedAt >= linkWaitTimeout:
+	case w.areClientsLinked(), !w.handover.isOptional && w.replica.uptime-w.handover.plannedAt >= linkWaitTimeout:
 		w.requestHandover()
 	}
 }
@@ -98,12 +98,12 @@ func (w *writer) areClientsLinked() bool {
 // isUnlinked reports whether the handover would interrupt the session's media. For an optional one, that includes
 // the attached clients that are silent.
 func (w *writer) isUnlinked(session *session) bool {
-	isRequired := w.isResponsive(session) && !w.lacksMedia(session) || w.handover.isOptional && w.hasSignaling(session)
+	isRequired := w.replica.isResponsive(session) && !w.lacksMedia(session) || w.handover.isOptional && w.hasSignaling(session)
 	return isRequired && session.connection.keepsLinks && session.connection.lastPing.ReadyURL != w.handover.target.URL
 }
 
 func (w *writer) countUnlinkedClients() (count int) {
-	for _, session := range w.sessions {
+	for _, session := range w.replica.sessions {
 		if w.isUnlinked(session) {
 			count++
 		}
@@ -112,56 +112,58 @@ func (w *writer) countUnlinkedClients() (count int) {
 }
 
 func (w *writer) requestHandover() {
-	if !w.handover.requested || w.uptime-w.handover.requestedAt >= TickInterval/2 {
-		w.handover.requested, w.handover.requestedAt = true, w.uptime
-		w.effects.Handover = &Handover{Epoch: w.position.Epoch, Target: w.handover.target, IsPrepared: true, UnlinkedCount: w.countUnlinkedClients()}
-		w.effects.Handover.LinkLimits = w.collectLinkLimits()
+	if !w.handover.requested || w.replica.uptime-w.handover.requestedAt >= TickInterval/2 {
+		w.handover.requested, w.handover.requestedAt = true, w.replica.uptime
+		w.replica.effects.Handover = &Handover{
+			Epoch: w.replica.position.Epoch, Target: w.handover.target, IsPrepared: true, UnlinkedCount: w.countUnlinkedClients(),
+		}
+		w.replica.effects.Handover.LinkLimits = w.replica.collectLinkLimits()
 	}
 }
 
 // isHandoverImminent tells that a joiner would have no time to link to the target. It is redirected after the claim.
 func (w *writer) isHandoverImminent() bool {
-	return w.handover.requested && w.uptime-w.handover.requestedAt < ClaimTimeout
+	return w.handover.requested && w.replica.uptime-w.handover.requestedAt < ClaimTimeout
 }
 
 func (w *writer) isHeldForHandover(state room.State, queued command) bool {
 	if queued.addsStream(state) {
-		return w.uptime < w.handover.holdsStreamsUntil && w.uptime-queued.queuedAt < ClaimTimeout
+		return w.replica.uptime < w.handover.holdsStreamsUntil && w.replica.uptime-queued.queuedAt < ClaimTimeout
 	}
-	return queued.join != nil && w.isHandoverImminent() && w.uptime-queued.queuedAt < maxHandoverHoldDuration
+	return queued.join != nil && w.isHandoverImminent() && w.replica.uptime-queued.queuedAt < maxHandoverHoldDuration
 }
 
 // reverseActivationIfDue asks for a new epoch if the standby has activated and cannot claim. Only a higher
 // epoch makes the publishers return, so two replicas cannot alternate.
 func (w *writer) reverseActivationIfDue() {
-	isReported := slices.ContainsFunc(w.sessions, w.sendsToStandby)
+	isReported := slices.ContainsFunc(w.replica.sessions, w.sendsToStandby)
 	if !isReported || !w.status.Degraded || !w.canReuniteClients() {
-		w.unsplitAt = w.uptime
-	} else if w.uptime-w.unsplitAt >= splitTimeout {
-		w.unsplitAt, w.effects.NeedsReclaim = w.uptime, true
+		w.unsplitAt = w.replica.uptime
+	} else if w.replica.uptime-w.unsplitAt >= splitTimeout {
+		w.unsplitAt, w.replica.effects.NeedsReclaim = w.replica.uptime, true
 	}
 	switch {
 	case !isReported || w.status.Degraded:
 		w.reclaimAt = 0
 	case w.reclaimAt == 0:
-		w.reclaimAt = w.uptime + reclaimDelay
-	case w.uptime >= w.reclaimAt:
-		w.reclaimAt, w.effects.NeedsReclaim = 0, true
+		w.reclaimAt = w.replica.uptime + reclaimDelay
+	case w.replica.uptime >= w.reclaimAt:
+		w.reclaimAt, w.replica.effects.NeedsReclaim = 0, true
 	}
 }
 
 func (w *writer) sendsToStandby(session *session) bool {
-	return w.isResponsive(session) && session.connection.lastPing.Activation.Compare(w.activation) > 0
+	return w.replica.isResponsive(session) && session.connection.lastPing.Activation.Compare(w.replica.activation) > 0
 }
 
 // canReuniteClients reports whether some client still sends here, and every connected one could.
 func (w *writer) canReuniteClients() bool {
 	hasSender := false
-	for _, session := range w.sessions {
-		if w.isConnectedToOwner(session) && (!w.isResponsive(session) || w.lacksMedia(session)) {
+	for _, session := range w.replica.sessions {
+		if w.replica.isConnectedToOwner(session) && (!w.replica.isResponsive(session) || w.lacksMedia(session)) {
 			return false
 		}
-		hasSender = hasSender || w.isResponsive(session) && !w.sendsToStandby(session)
+		hasSender = hasSender || w.replica.isResponsive(session) && !w.sendsToStandby(session)
 	}
 	return hasSender
 }

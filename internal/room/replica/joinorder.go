@@ -18,7 +18,7 @@ func (w *writer) mayReplaceLaterSession(state room.State, command *command) bool
 	}
 	for _, stored := range state.Sessions() {
 		if stored.Identity == command.identity && stored.SecretHash != command.hash {
-			replaced := w.findSession(stored.SecretHash)
+			replaced := w.replica.findSession(stored.SecretHash)
 			return replaced == nil || replaced.knownSince.After(command.join.AcceptedAt)
 		}
 	}
@@ -30,7 +30,7 @@ func (w *writer) withdrawQueuedJoins(hash room.SecretHash) {
 	w.queue = slices.DeleteFunc(w.queue, func(queued command) bool {
 		isCanceled := queued.join != nil && queued.hash == hash
 		if isCanceled {
-			w.sendError(queued.join.Connection, errOutdatedJoin)
+			w.replica.sendError(queued.join.Connection, errOutdatedJoin)
 		}
 		return isCanceled
 	})

@@ -23,18 +23,18 @@ type ModerationReply struct {
 // queueModeration answers a repetition of a saved command at once. Behind slow writes, each one would time out.
 func (w *writer) queueModeration(input *Moderate) {
 	if input.Command.Action.CarriesData() {
-		w.queue = append(w.queue, command{identity: backendIdentity, moderation: input, queuedAt: w.uptime})
+		w.queue = append(w.queue, command{identity: backendIdentity, moderation: input, queuedAt: w.replica.uptime})
 		return
 	}
 	if w.write != nil && w.write.batch != nil {
-		trial := w.beginBatch()
+		trial := w.replica.beginBatch()
 		recordCount := len(trial.Batch.Records)
 		if result := trial.Moderate(input.Command); len(trial.Batch.Records) == recordCount {
 			w.replyToModeration(input, result)
 			return
 		}
 	}
-	w.queue = append(w.queue, command{moderation: input, queuedAt: w.uptime})
+	w.queue = append(w.queue, command{moderation: input, queuedAt: w.replica.uptime})
 }
 
 // abandonModerations answers every waiting command with err. Those in flight may still commit.
@@ -46,7 +46,8 @@ func (w *writer) abandonModerations(err *protocol.Error) {
 
 func (w *writer) replyToModeration(input *Moderate, result room.ModerationResult) {
 	if result.Error == nil && !input.Command.Action.CarriesData() {
-		w.addTransition(Transition{Kind: TransitionModerationSaved, Identity: input.Command.Identity, Reason: string(input.Command.Action)})
+		w.replica.addTransition(Transition{Kind: TransitionModerationSaved, Identity: input.Command.Identity, Reason: string(input.Command.Action)})
 	}
-	w.effects.ModerationReplies = append(w.effects.ModerationReplies, ModerationReply{Result: result, Position: w.position, Tag: input.Tag})
+	w.replica.effects.ModerationReplies = append(w.replica.effects.ModerationReplies,
+		ModerationReply{Result: result, Position: w.replica.position, Tag: input.Tag})
 }

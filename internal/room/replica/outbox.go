@@ -44,37 +44,37 @@ type ArchiveResult struct {
 
 func (input ArchiveResult) applyTo(r *Replica) {
 	if w := r.getWriter(input.Epoch); w != nil {
-		if w.outbox.FinishArchival(w.uptime, input.Err == nil); input.Err == nil {
-			w.addTransition(Transition{Kind: TransitionWebhooksArchived})
+		if w.outbox.FinishArchival(w.replica.uptime, input.Err == nil); input.Err == nil {
+			w.replica.addTransition(Transition{Kind: TransitionWebhooksArchived})
 		}
 	}
 }
 
 func (w *writer) handleDeliveryResult(input DeliveryResult) {
 	result := outbox.Result{Err: input.Err, Refused: input.Refused, RetryAfter: input.RetryAfter, IsReceiverWorking: input.IsReceiverWorking}
-	if w.outbox.HandleResult(outbox.Time{Now: w.now, Uptime: w.uptime}, result) {
-		w.addTransition(Transition{Kind: TransitionWebhookFailed, Detail: fmt.Sprint(input.Err)})
+	if w.outbox.HandleResult(outbox.Time{Now: w.replica.now, Uptime: w.replica.uptime}, result) {
+		w.replica.addTransition(Transition{Kind: TransitionWebhookFailed, Detail: fmt.Sprint(input.Err)})
 	}
 }
 
 func (w *writer) advanceOutbox() {
 	oldest, hasUndelivered := w.outbox.FindOldest()
-	isLogTooLong := hasUndelivered && (w.state.Sequence-oldest.Sequence > maxWebhookEventLag || w.log.retainsExcess(oldest.Sequence-1))
+	isLogTooLong := hasUndelivered && (w.replica.state.Sequence-oldest.Sequence > maxWebhookEventLag || w.log.retainsExcess(oldest.Sequence-1))
 	// 22e1635 does not read the backlog, so until the finalization a room archives only what that release would drop.
-	mayEnd := len(w.sessions) == 0 && w.isFinalized()
-	if undelivered, isStarted := w.outbox.StartArchival(outbox.Time{Now: w.now, Uptime: w.uptime}, mayEnd, isLogTooLong); isStarted {
-		w.effects.Archive = &Archive{Epoch: w.position.Epoch, RoomInstance: w.state.Instance, Undelivered: undelivered}
+	mayEnd := len(w.replica.sessions) == 0 && w.replica.isFinalized()
+	if undelivered, isStarted := w.outbox.StartArchival(outbox.Time{Now: w.replica.now, Uptime: w.replica.uptime}, mayEnd, isLogTooLong); isStarted {
+		w.replica.effects.Archive = &Archive{Epoch: w.replica.position.Epoch, RoomInstance: w.replica.state.Instance, Undelivered: undelivered}
 	}
-	if !w.config.Webhooks {
+	if !w.replica.config.Webhooks {
 		return
 	}
-	if attempt, isStarted := w.outbox.StartAttempt(w.uptime); isStarted {
-		w.effects.Delivery = &Delivery{Epoch: w.position.Epoch, RoomInstance: w.state.Instance, Attempt: attempt}
+	if attempt, isStarted := w.outbox.StartAttempt(w.replica.uptime); isStarted {
+		w.replica.effects.Delivery = &Delivery{Epoch: w.replica.position.Epoch, RoomInstance: w.replica.state.Instance, Attempt: attempt}
 	}
 }
 
 func (w *writer) appendWebhooks(batch *room.BatchBuilder) {
-	if w.config.Webhooks {
+	if w.replica.config.Webhooks {
 		batch.AppendWebhooks()
 	}
 }

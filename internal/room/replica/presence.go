@@ -35,12 +35,12 @@ func (input MediaReceived) applyTo(r *Replica) {
 
 // hasSignaling reports whether the session has a connection whose client has sent a message within silenceTimeout.
 func (w *writer) hasSignaling(session *session) bool {
-	return session.connection != nil && w.uptime-session.connection.receivedAt < silenceTimeout
+	return session.connection != nil && w.replica.uptime-session.connection.receivedAt < silenceTimeout
 }
 
 // hasOnlyMedia reports whether the session's connection is closed or silent while its transport still delivers packets.
 func (w *writer) hasOnlyMedia(session *session) bool {
-	return !w.hasSignaling(session) && session.mediaReceivedAt-session.getSignalingTime() >= trailingMediaDuration && w.hasRecentMedia(session)
+	return !w.hasSignaling(session) && session.mediaReceivedAt-session.getSignalingTime() >= trailingMediaDuration && w.replica.hasRecentMedia(session)
 }
 
 // getSignalingTime returns the arrival of the last message on any connection.
@@ -60,6 +60,6 @@ func (w *writer) hasOnlySignaling(session *session) bool {
 	if session.connection == nil || session.mediaSilentFor < mediaPresenceTimeout {
 		return false
 	}
-	participant, _ := w.state.FindParticipant(session.identity)
-	return len(participant.Tracks) > 0 || w.state.CountSubscriptions(session.identity) > 0
+	participant, _ := w.replica.state.FindParticipant(session.identity)
+	return len(participant.Tracks) > 0 || w.replica.state.CountSubscriptions(session.identity) > 0
 }

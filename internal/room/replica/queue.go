@@ -42,7 +42,7 @@ func (c command) addsStream(state room.State) bool {
 }
 
 func (w *writer) handleRequest(session *session, request protocol.Request) {
-	stored, _ := w.state.FindSession(session.hash)
+	stored, _ := w.replica.state.FindSession(session.hash)
 	switch {
 	case session.connection == nil:
 		// An earlier request of the same Hello was invalid.
@@ -50,19 +50,19 @@ func (w *writer) handleRequest(session *session, request protocol.Request) {
 		// Without a stored outcome the request is uncommitted, or a copy so old that the client
 		// has had the outcome.
 		if outcome, found := stored.FindOutcome(request.ID); found {
-			w.sendOutcome(session, outcome)
+			w.replica.sendOutcome(session, outcome)
 		}
 	case request.ID != session.lastQueuedID+1 && session.connection.isPromoted:
 		// An earlier writer dropped the requests before it. The client sends them all again after the Welcome.
 	case request.ID != session.lastQueuedID+1:
-		w.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage,
+		w.replica.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage,
 			"request id is %d, expected %d", request.ID, session.lastQueuedID+1))
 	case request.ID > stored.LastRequestID()+protocol.MaxPendingRequests:
-		w.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage,
+		w.replica.closeConnection(session, protocol.Errorf(protocol.CodeInvalidMessage,
 			"more than %d requests are without an outcome", protocol.MaxPendingRequests))
 	default:
 		session.lastQueuedID = request.ID
-		w.queue = append(w.queue, command{hash: session.hash, identity: session.identity, request: &request, queuedAt: w.uptime})
+		w.queue = append(w.queue, command{hash: session.hash, identity: session.identity, request: &request, queuedAt: w.replica.uptime})
 	}
 }
 
@@ -73,7 +73,8 @@ func (w *writer) decideCommands(batch *room.BatchBuilder) (decided []command) {
 	blockedIdentities := map[string]bool{}
 	w.queue = slices.DeleteFunc(w.queue, func(command command) bool {
 		if len(batch.Batch.Records) >= maxBatchRecords || blockedIdentities[command.identity] || command.needsLaterBatch(batch) ||
-			w.limiter.isExhausted(command.identity, w.uptime) || w.isHeldForHandover(batch.State, command) || w.outbox.IsThrottled(command.identity, w.now) {
+			w.limiter.isExhausted(command.identity, w.replica.uptime) || w.isHeldForHandover(batch.State, command) ||
+			w.outbox.IsThrottled(command.identity, w.replica.now) {
 			blockedIdentities[command.identity] = true
 			return false
 		}
@@ -90,7 +91,7 @@ func (w *writer) decideCommand(batch *room.BatchBuilder, command *command) {
 	case command.carriesData():
 		// Accepted data has its own rate. A rejection costs a commit, like that of any request.
 		if w.messenger.decideData(batch, command); command.outcome != nil && command.outcome.Error != nil {
-			w.limiter.chargeCost(command.identity, minimumCost, w.uptime)
+			w.limiter.chargeCost(command.identity, minimumCost, w.replica.uptime)
 		}
 	case command.moderation != nil:
 		command.result = batch.Moderate(command.moderation.Command)
@@ -99,7 +100,7 @@ func (w *writer) decideCommand(batch *room.BatchBuilder, command *command) {
 	default:
 		if outcome, decided := w.decideRequest(batch, command); decided {
 			command.outcome = &outcome
-			w.limiter.chargeCost(command.identity, getRequestCost(command.request.Action, outcome), w.uptime)
+			w.limiter.chargeCost(command.identity, getRequestCost(command.request.Action, outcome), w.replica.uptime)
 		}
 	}
 }
@@ -108,24 +109,24 @@ func (w *writer) decideCommand(batch *room.BatchBuilder, command *command) {
 func (w *writer) decideJoin(batch *room.BatchBuilder, command *command) {
 	claims, join := command.join.Claims, *command.join.Hello.Join
 	if batch.WouldRefuseJoin(command.hash, claims, join) {
-		if w.refusalLimiter.isExhausted(command.identity, w.uptime) {
-			w.sendError(command.join.Connection, errTooManyRefusals)
+		if w.refusalLimiter.isExhausted(command.identity, w.replica.uptime) {
+			w.replica.sendError(command.join.Connection, errTooManyRefusals)
 			command.join = nil
 			return
 		}
-		w.refusalLimiter.chargeCost(command.identity, joinCost, w.uptime)
+		w.refusalLimiter.chargeCost(command.identity, joinCost, w.replica.uptime)
 	} else if w.mayReplaceLaterSession(batch.State, command) {
-		w.sendError(command.join.Connection, errOutdatedJoin)
+		w.replica.sendError(command.join.Connection, errOutdatedJoin)
 		command.join = nil
 		return
 	}
 	if batch.Join(command.hash, claims, join) {
-		w.limiter.chargeCost(command.identity, joinCost, w.uptime)
+		w.limiter.chargeCost(command.identity, joinCost, w.replica.uptime)
 	}
 }
 
 func (w *writer) decideRequest(batch *room.BatchBuilder, command *command) (outcome protocol.Outcome, decided bool) {
-	if command.request.Action == protocol.ActionPublish && w.limiter.rejectsPublish(command.identity, w.uptime) {
+	if command.request.Action == protocol.ActionPublish && w.limiter.rejectsPublish(command.identity, w.replica.uptime) {
 		return batch.RejectRequest(command.hash, command.request.ID, errRateLimited)
 	}
 	return batch.Request(command.hash, *command.request)
@@ -135,9 +136,9 @@ func (w *writer) decideRequest(batch *room.BatchBuilder, command *command) (outc
 func (w *writer) sendJoinHeartbeats() {
 	send := func(commands []command) {
 		for index, command := range commands {
-			if command.join != nil && w.uptime-command.heartbeatAt >= protocol.HelloHeartbeatInterval {
-				commands[index].heartbeatAt = w.uptime
-				w.sendMessage(command.join.Connection, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
+			if command.join != nil && w.replica.uptime-command.heartbeatAt >= protocol.HelloHeartbeatInterval {
+				commands[index].heartbeatAt = w.replica.uptime
+				w.replica.sendMessage(command.join.Connection, protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{}})
 			}
 		}
 	}
@@ -151,7 +152,7 @@ func (w *writer) sendJoinHeartbeats() {
 func (w *writer) answerCommands(commands []command) {
 	for _, command := range commands {
 		if command.join != nil {
-			w.handleAttach(*command.join)
+			w.replica.handleAttach(*command.join)
 		} else if command.moderation != nil {
 			w.replyToModeration(command.moderation, command.result)
 		}

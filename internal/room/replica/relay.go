@@ -118,11 +118,11 @@ func (r *Replica) listCandidates(session *session, attach Attach) (candidates []
 
 // replaceSilentTransports counts elapsed against the transports that should deliver packets, and discards those that do not.
 func (w *writer) replaceSilentTransports(elapsed time.Duration) {
-	for _, session := range w.sessions {
-		if !w.isResponsive(session) {
+	for _, session := range w.replica.sessions {
+		if !w.replica.isResponsive(session) {
 			// A client that is late with its pings may be as late with its packets.
 			if session.downlinkSilentFor = 0; session.transport != nil {
-				session.transport.awaitedAt = w.uptime
+				session.transport.awaitedAt = w.replica.uptime
 			}
 			continue
 		}
@@ -131,14 +131,14 @@ func (w *writer) replaceSilentTransports(elapsed time.Duration) {
 		}
 		if !session.connection.lastPing.MediaSilent {
 			session.downlinkSilentFor = 0
-		} else if w.uptime-session.mediaReceivedAt < trailingMediaDuration {
+		} else if w.replica.uptime-session.mediaReceivedAt < trailingMediaDuration {
 			session.downlinkSilentFor += elapsed
 		}
-		if w.needsRelay(session) && (w.config.TryGrantRelay == nil || w.config.TryGrantRelay()) {
+		if w.needsRelay(session) && (w.replica.config.TryGrantRelay == nil || w.replica.config.TryGrantRelay()) {
 			if !session.relaySearch.isActive {
-				session.relaySearch = relaySearch{isActive: true, nextIndex: w.config.Random.IntN(1 << 30)}
+				session.relaySearch = relaySearch{isActive: true, nextIndex: w.replica.config.Random.IntN(1 << 30)}
 			}
-			w.discardTransport(session, ReasonNoMedia, fmt.Errorf("no media for %s or more", senderSilenceTimeout))
+			w.replica.discardTransport(session, ReasonNoMedia, fmt.Errorf("no media for %s or more", senderSilenceTimeout))
 		}
 	}
 }
@@ -149,16 +149,16 @@ func (w *writer) needsRelay(session *session) bool {
 	if session.relaySearch.isActive {
 		timeout *= 2
 	}
-	isDue := session.connection.hasRelays && w.uptime-session.transport.awaitedAt >= timeout
+	isDue := session.connection.hasRelays && w.replica.uptime-session.transport.awaitedAt >= timeout
 	return isDue && (!session.transport.hasConnected || w.lacksMedia(session))
 }
 
 // lacksMedia reports whether the session's client reaches this node by signaling, but not by media in both directions.
 func (w *writer) lacksMedia(session *session) bool {
 	if session.downlinkSilentFor >= downlinkSilenceTimeout {
-		return w.isResponsive(session)
+		return w.replica.isResponsive(session)
 	}
-	if session.mediaSilentFor < senderSilenceTimeout || !w.isResponsive(session) {
+	if session.mediaSilentFor < senderSilenceTimeout || !w.replica.isResponsive(session) {
 		return false
 	}
 	return session.mediaSilentFor >= mediaPresenceTimeout || session.transport.hasUnmutedUplink
@@ -167,14 +167,14 @@ func (w *writer) lacksMedia(session *session) bool {
 // findMainRelay returns Size.RelayURL.
 func (w *writer) findMainRelay() (mainURL string) {
 	var urls []string
-	for _, session := range w.sessions {
-		if session.transport != nil && session.transport.relayURL != "" && w.hasRecentMedia(session) {
-			if participant, _ := w.state.FindParticipant(session.identity); !participant.Kind.IsHidden() {
+	for _, session := range w.replica.sessions {
+		if session.transport != nil && session.transport.relayURL != "" && w.replica.hasRecentMedia(session) {
+			if participant, _ := w.replica.state.FindParticipant(session.identity); !participant.Kind.IsHidden() {
 				urls = append(urls, session.transport.relayURL)
 			}
 		}
 	}
-	if 2*len(urls) <= len(w.sessions) {
+	if 2*len(urls) <= len(w.replica.sessions) {
 		return ""
 	}
 	counts := map[string]int{}

@@ -31,12 +31,12 @@ func measureSize(state room.State) (size Size) {
 
 // getSize returns the size of the committed state. It counts subscriptions again only after an event.
 func (w *writer) getSize() Size {
-	if w.sizeSequence != w.state.Sequence {
-		w.size, w.sizeSequence = measureSize(w.state), w.state.Sequence
+	if w.sizeSequence != w.replica.state.Sequence {
+		w.size, w.sizeSequence = measureSize(w.replica.state), w.replica.state.Sequence
 	}
 	size := w.size
 	size.RelayURL = w.findMainRelay()
-	for _, session := range w.sessions {
+	for _, session := range w.replica.sessions {
 		if w.hasOnlyMedia(session) {
 			size.HasMediaOnlyClient = true
 			size.ReconnectingCount++

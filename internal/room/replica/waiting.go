@@ -29,7 +29,7 @@ func (input Waiting) applyTo(r *Replica) {
 }
 
 func (w *writer) isWaitingElsewhere(session *session) bool {
-	return w.uptime < session.waitsElsewhereUntil
+	return w.replica.uptime < session.waitsElsewhereUntil
 }
 
 // addSearchRequest makes heartbeat ask for a search, if one can help. An SDK of the previous release ignores SearchURL, and

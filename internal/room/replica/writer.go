@@ -11,7 +11,9 @@ import (
 // writer is the part of a replica that exists for one epoch of ownership: the request queue, commits, presence,
 // expiry, webhooks and the handover.
 type writer struct {
-	*Replica
+	// replica has the committed state, the sessions and the effects, which outlive the writer.
+	replica *Replica
+
 	status    Status
 	startedAt time.Duration
 	// busyAt is the last uptime at which the room was not idle.
@@ -53,7 +55,8 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 		session.appliedSequence = min(session.appliedSequence, r.state.Sequence)
 	}
 	return &writer{
-		Replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime, log: newEventLog(restored), outbox: outbox.New(restored, r.config.Random, r.uptime),
+		replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime,
+		log: newEventLog(restored), outbox: outbox.New(restored, r.config.Random, r.uptime),
 		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate), awaitsFirstCommit: promote.IsOpened,
 		messenger: newMessenger(r), historyServer: newHistoryServer(r),
 	}
@@ -68,7 +71,7 @@ func (r *Replica) getWriter(epoch int64) *writer {
 }
 
 func (w *writer) advance(elapsed time.Duration) {
-	elapsed = min(elapsed, w.uptime-w.startedAt)
+	elapsed = min(elapsed, w.replica.uptime-w.startedAt)
 	w.advanceExpiry(elapsed)
 	w.replaceSilentTransports(elapsed)
 	w.sendJoinHeartbeats()
@@ -83,18 +86,18 @@ func (w *writer) advance(elapsed time.Duration) {
 
 // welcomeLinks attaches the sessions that had a link here before the claim. They need no Hello and no SDP.
 func (w *writer) welcomeLinks() {
-	for _, session := range w.sessions {
+	for _, session := range w.replica.sessions {
 		if session.connection == nil {
 			continue
 		}
 		// The client has been sending pings at the passive interval.
-		session.connection.receivedAt, session.transport.offeredAt = w.uptime, w.uptime
+		session.connection.receivedAt, session.transport.offeredAt = w.replica.uptime, w.replica.uptime
 		session.connection.lastPing, session.connection.isPromoted = protocol.Ping{}, true
-		w.addSessionTransition(session, TransitionSessionAttached, reasonResumed, "")
-		w.sendToSession(session, protocol.ServerMessage{Welcome: w.buildWelcome(session)})
-		w.sendEvents(session, w.log.getEventsAfter(session.appliedSequence))
+		w.replica.addSessionTransition(session, TransitionSessionAttached, reasonResumed, "")
+		w.replica.sendToSession(session, protocol.ServerMessage{Welcome: w.replica.buildWelcome(session)})
+		w.replica.sendEvents(session, w.log.getEventsAfter(session.appliedSequence))
 		if len(session.transport.pausedTrackIDs) > 0 {
-			w.sendPaused(session)
+			w.replica.sendPaused(session)
 		}
 	}
 }
@@ -105,28 +108,28 @@ func (w *writer) abandonClients(newOwner *protocol.Redirect) {
 	lastMessage := protocol.ServerMessage{Error: errNotOwner}
 	if newOwner != nil {
 		lastMessage = protocol.ServerMessage{Redirect: newOwner}
-		w.addTransition(Transition{Kind: TransitionRoomMoved, Detail: "claimed by " + newOwner.Node.Name})
+		w.replica.addTransition(Transition{Kind: TransitionRoomMoved, Detail: "claimed by " + newOwner.Node.Name})
 	}
-	for _, session := range w.sessions {
+	for _, session := range w.replica.sessions {
 		if session.connection == nil {
 			continue
 		}
-		w.addSessionTransition(session, TransitionSessionDetached, reasonRoomMoved, "")
+		w.replica.addSessionTransition(session, TransitionSessionDetached, reasonRoomMoved, "")
 		if !session.connection.keepsLinks {
-			w.sendToSession(session, lastMessage)
-			w.detachSession(session)
+			w.replica.sendToSession(session, lastMessage)
+			w.replica.detachSession(session)
 		}
 	}
 	for _, join := range w.takeWaitingJoins() {
-		w.sendMessage(join.Connection, lastMessage)
+		w.replica.sendMessage(join.Connection, lastMessage)
 	}
 	w.abandonModerations(errNotOwner)
 }
 
 func (w *writer) handleStatus(status Status) {
 	w.status = status
-	for _, session := range w.sessions {
-		w.sendHeartbeat(session, protocol.Heartbeat{FallbackURLs: status.FallbackURLs, Link: w.nameStandby(session)})
+	for _, session := range w.replica.sessions {
+		w.replica.sendHeartbeat(session, protocol.Heartbeat{FallbackURLs: status.FallbackURLs, Link: w.nameStandby(session)})
 	}
 }
 
