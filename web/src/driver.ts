@@ -2,8 +2,9 @@
 
 import { MediaDriver, type MediaHost } from "./media.js";
 import { SocketDriver } from "./sockets.js";
-import { type Client, type ClientConfig, createClient, getNextTimeout, needsMediaAge, stepClient } from "./state/client.js";
+import { createClient, getNextTimeout, needsMediaAge, stepClient } from "./state/client.js";
 import type { Input, SessionEffect } from "./state/io.js";
+import type { Client, ClientConfig } from "./state/model.js";
 
 export interface DriverHost extends Omit<MediaHost, "handleInput"> {
   handleEffect: (effect: SessionEffect) => void;

@@ -1,8 +1,8 @@
 /** Decides which replica the publishers send to. */
 
 import { type Activation, compareActivations, type Redirect } from "../protocol.js";
-import type { Client } from "./client.js";
-import { hasReceivedWithin, type Link } from "./link.js";
+import { hasReceivedWithin } from "./link.js";
+import type { Client, Link } from "./model.js";
 import { isAttached, observeEpoch } from "./primary.js";
 import { followRedirect } from "./search.js";
 import { RECONNECTING_TIMEOUT_MS } from "./timers.js";

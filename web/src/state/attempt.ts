@@ -1,6 +1,6 @@
 /** Connections that have not been welcomed. */
 
-import type { Client } from "./client.js";
+import type { Attempt, Client } from "./model.js";
 import { scheduleStandby } from "./standby.js";
 import { DIAL_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, MIN_HELLO_TIMEOUT_MS } from "./timers.js";
 
@@ -13,22 +13,6 @@ const MAX_DIAL_TIMEOUT_MS = 12_000;
 const FIRST_DIAL_TIMEOUT_MS = 3000;
 /** Applies once a hello of the search has timed out, so that an overloaded node does not welcome only connections that have closed. */
 const MAX_HELLO_TIMEOUT_MS = 5000;
-
-export interface Attempt {
-  readonly generation: number;
-  readonly url: string;
-  receivedAt: number;
-  hasSentHello: boolean;
-  /** Set by any message from the node. */
-  hasReplied: boolean;
-  isJoin?: boolean;
-  /** Counts the attempt toward the limits of a sweep. */
-  isSweep?: boolean;
-  /** The attempt opens the link to the standby, and is not part of a search. */
-  isPassive?: boolean;
-  /** The last request in the hello. */
-  lastSentId: number;
-}
 
 export function startAttempt(client: Client, url: string): Attempt {
   const generation = ++client.lastGeneration;

@@ -1,108 +1,36 @@
 /**
  * The state machine of one session: it finds the room's owner, keeps a link to its standby, resumes, and sends each
  * request until it has an outcome. The files of this directory correspond to those of Go's `clientstate`. To avoid
- * import cycles, hello.ts has the upper half of attempt.go, and replica.ts those of link.go and standby.go.
+ * import cycles, model.ts has the types, hello.ts the upper half of attempt.go, and replica.ts those of link.go and standby.go.
  *
  * It is pure. A driver calls `stepClient` with the time and the inputs that have arrived, and again after
  * `getNextTimeout`, and carries out the returned effects in order. All times are in milliseconds.
  */
 
-import type { LayerDemand } from "../encodings.js";
-import type { Codec, Join, Preferences, ServerMessage, Welcome } from "../protocol.js";
+import type { ServerMessage } from "../protocol.js";
 import { selectActiveLink } from "./activation.js";
-import { type Attempt, findAttempt } from "./attempt.js";
+import { findAttempt } from "./attempt.js";
 import { handleAttemptMessage, handleOpened } from "./hello.js";
-import type { ConnectionState, Effect, Input, TransportSelection } from "./io.js";
+import type { Effect, Input } from "./io.js";
 import { hasUnsentPreferences, reportLayerDemand } from "./layers.js";
-import { advanceLeave, endSession, type Leave, startLeave } from "./leave.js";
-import { closeConnection, findLink, findLinkByGeneration, hasReceivedWithin, isOpen, type Link } from "./link.js";
-import { createMessenger, type Messenger, sendLossy, sendQueryIfDue } from "./messages.js";
+import { advanceLeave, endSession, startLeave } from "./leave.js";
+import { closeConnection, findLink, findLinkByGeneration, hasReceivedWithin, isOpen } from "./link.js";
+import { createMessenger, sendLossy, sendQueryIfDue } from "./messages.js";
+import type { Client, ClientConfig } from "./model.js";
 import { sendPings } from "./ping.js";
-import { type Attachment, isAttached, sendRequests } from "./primary.js";
+import { isAttached, sendRequests } from "./primary.js";
 import { handleNetworkChanged } from "./probe.js";
 import { reportQuality } from "./quality.js";
 import { isWrongClusterRefusal } from "./refusal.js";
 import { dialOwnerDirectlyIfDue } from "./relay.js";
 import { advanceLinks, dialStandbyIfDue, handleLinkMessage } from "./replica.js";
 import { RequestQueue } from "./requests.js";
-import { createRoster, type Roster } from "./roster.js";
+import { createRoster } from "./roster.js";
 import { advanceSearch, failAttempt, recordAnswer } from "./search.js";
 import { reportSpeakers } from "./speakers.js";
 import { publishState } from "./state.js";
-import type { Search } from "./targets.js";
 import { MAX_CLOCK_STEP_MS, MEDIA_SILENCE_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 import { handleGatheringFailed, handleNegotiated, handlePathChanged, recordStableStates } from "./transport.js";
-
-export interface ClientConfig {
-  /** The seeds: any nodes, or a load balancer. There is at least one. */
-  urls: string[];
-  join: Join;
-  secret: string;
-  /** If false, the client has a link to the standby only for the moment of a planned move. */
-  keepStandby: boolean;
-  /** Is `JoinOptions.hedgedAudio`. */
-  hedgesAudio?: boolean;
-  /** Is `Hello.codecs`. */
-  codecs?: Codec[];
-  /** Asks the replicas for the messages that cause `speakersChanged`. */
-  reportsSpeakers?: boolean;
-  /** Does the same for `qualityReceived`. */
-  reportsQuality?: boolean;
-  /** Returns a number from 0 up to 1, for jitter. */
-  getRandom: () => number;
-}
-
-export interface Client {
-  readonly config: ClientConfig;
-  readonly requests: RequestQueue;
-  readonly messenger: Messenger;
-  readonly effects: Effect[];
-  state: ConnectionState;
-  now: number;
-  /** The run clock, which skips the periods in which the page was frozen or throttled. Fields named `...At` are on it. */
-  uptime: number;
-  /** The last accepted welcome, with its fallback URLs and standby kept up to date. */
-  welcome?: Welcome;
-  roster: Roster;
-  /** The highest epoch that the client has seen. */
-  epoch: number;
-  lastGeneration: number;
-  attempts: Attempt[];
-  search?: Search;
-  /** The last value of `now` at which the session's resume window is known to have restarted. */
-  keptAliveTime: number;
-  /** Ends the wait for a replica that is taking the room over. */
-  promotionDeadline: number;
-  /** The time of the last `networkChanged` at which the owner was responsive. */
-  probeStartedAt: number;
-  /** The time of the first wrong-cluster refusal with each code, since the last ordinary message. */
-  readonly refusedSince: Map<string, number>;
-  /** The cluster may have the session, even without a welcome. */
-  hasSentJoin?: boolean;
-  leave?: Leave;
-  /** By node URL. */
-  readonly links: Map<string, Link>;
-  /** The link of `welcome`. */
-  ownerLink?: Link;
-  /** The link to send on. */
-  activeLink?: Link;
-  /** Set while the session is attached to the owner, through `ownerLink`. */
-  primary?: Attachment;
-  nextStandbyAt: number;
-  /** `Transport.stableAt` across all transports to an owner. */
-  ownerStableAt?: number;
-  /** The arrival of the last message in the state `connected`. */
-  servedAt: number;
-  /** When the media of `activeLink` counts as silent. */
-  mediaDeadline: number;
-  /** Undefined until the first `setPreferences`. */
-  preferences?: Preferences;
-  /** This and the following fields are the last ones that were reported. */
-  selection: TransportSelection;
-  pausedTrackIds: string[];
-  layerDemand: Map<string, LayerDemand>;
-  speakers: string[];
-}
 
 /** Returns a client that starts joining at its first step. */
 export function createClient(config: ClientConfig, now: number): Client {

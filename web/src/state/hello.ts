@@ -14,11 +14,11 @@ import {
   type Welcome,
 } from "../protocol.js";
 import { handleActivation } from "./activation.js";
-import { type Attempt, closeAttempt, closeAttempts, findAttempt } from "./attempt.js";
-import type { Client } from "./client.js";
+import { closeAttempt, closeAttempts, findAttempt } from "./attempt.js";
 import { restartPreferences } from "./layers.js";
 import { getRoomName, handleFinalError, isJoinCanceled } from "./leave.js";
-import { closeConnection, closeLink, type OpenLink } from "./link.js";
+import { closeConnection, closeLink } from "./link.js";
+import type { Attempt, Client, OpenLink } from "./model.js";
 import { acceptOwner } from "./primary.js";
 import { handleRefusal, isWrongClusterRefusal } from "./refusal.js";
 import { failAttempt, followRedirect, isAwaitingPromotion, postponeSearch } from "./search.js";

@@ -1,8 +1,8 @@
 /** Sends the subscriber's preferences to every replica, and reports which layers the active one needs. */
 
 import { getMediaKind, MAX_LAYERS } from "../protocol.js";
-import type { Client } from "./client.js";
-import { type Link, type OpenLink, sendOnLink } from "./link.js";
+import { sendOnLink } from "./link.js";
+import type { Client, Link, OpenLink } from "./model.js";
 import { listIntendedTracks } from "./transport.js";
 
 /** Merges the changes of the preferences on one connection. */

@@ -3,8 +3,8 @@
 import type { ErrorInfo } from "../protocol.js";
 import { readRoomClaim } from "../token.js";
 import { closeAttempts } from "./attempt.js";
-import type { Client } from "./client.js";
 import { closeLink, hasReceivedWithin } from "./link.js";
+import type { Client } from "./model.js";
 
 /** The default resume window, after which the cluster removes an absent session by itself. */
 const LEAVE_TIMEOUT_MS = 30_000;
@@ -13,16 +13,6 @@ const LEAVE_TIMEOUT_MS = 30_000;
  * present. An owner closes its end after the same silence.
  */
 const LEAVING_LINK_TIMEOUT_MS = 3000;
-
-export interface Leave {
-  readonly deadline: number;
-  /**
-   * Set if the leave preceded the first welcome. The client then sends no further join, which could replace a later
-   * session of its identity. It resumes instead, which cannot create a session, to remove the one that an earlier
-   * join may have created.
-   */
-  readonly cancelsJoin: boolean;
-}
 
 export function startLeave(client: Client): void {
   if (client.leave) return;

@@ -1,46 +1,9 @@
 /** A link is the client's connection and transport to one replica of the room. There is one per node URL. */
 
-import type { Activation, ClientMessage, NodeInfo, Preferences, Quality, Layers } from "../protocol.js";
-import type { Client } from "./client.js";
+import type { ClientMessage } from "../protocol.js";
+import type { Client, Link, OpenLink } from "./model.js";
 import { getExpectedStandbyUrl, scheduleStandby } from "./standby.js";
 import { FIRST_RETRY_DELAY_MS } from "./timers.js";
-import type { Transport } from "./transport.js";
-
-export interface Link {
-  readonly node: NodeInfo;
-  /** Undefined after it has closed. The transport outlives it, so that a resume needs no handshake. */
-  connection?: Connection;
-  readonly transport: Transport;
-  /** The highest one that the replica has announced. Its epoch is 0 if there is none. */
-  activation: Activation;
-  pausedTrackIds: string[];
-  /** The counts of the replica's last `layers` message, by track id. */
-  layers?: Layers;
-  usedAt: number;
-  /** Its node has `CAPABILITY_AUDIO_COPIES`. Any other one would forward a copy as it does an original. */
-  takesAudioCopies?: boolean;
-}
-
-/** A WebSocket that has been welcomed. */
-export interface Connection {
-  readonly generation: number;
-  receivedAt: number;
-  nextPingAt: number;
-  /** The JSON of the last ping, without its sequence. */
-  reported: string;
-  /** The last preferences since the last welcome, and the earliest time for the next ones. */
-  sentPreferences?: { preferences: Preferences; nextSendAt: number };
-  /** The identities in the last `speakers` message. */
-  speakers?: string[];
-  /** The last `quality` message, until it has been reported. */
-  pendingQuality?: Quality;
-  /** The connection, which was not the primary one, may use an address that is about to fail. */
-  predatesNetworkChange?: boolean;
-  /** Closes the connection unless a message arrives before it. */
-  replyDeadline?: number;
-}
-
-export type OpenLink = Link & { connection: Connection };
 
 export function isOpen(link: Link | undefined): link is OpenLink {
   return link?.connection !== undefined;

@@ -1,29 +1,9 @@
 /** Lossy messages and reads of the history. Durable messages need no state here: they are requests and events. */
 
-import {
-  CAPABILITY_MESSAGES,
-  type HistoryPage,
-  type HistoryQuery,
-  isFinalError,
-  type MessageContent,
-  type MessageInfo,
-} from "../protocol.js";
-import type { Client } from "./client.js";
+import { CAPABILITY_MESSAGES, type HistoryPage, isFinalError, type MessageContent, type MessageInfo } from "../protocol.js";
 import { isOpen, sendOnLink } from "./link.js";
+import type { Client, Messenger } from "./model.js";
 import { RESEND_DELAY_MS } from "./timers.js";
-
-export interface Messenger {
-  isEnabled?: boolean;
-  /** The queries without a page. The first one is in progress, under the id `lastQueryId`. */
-  readonly queries: Omit<HistoryQuery, "id">[];
-  lastQueryId: number;
-  /** The attachment to which the first query was sent. */
-  sentTo?: Client["primary"];
-  /** What has arrived of its page. */
-  received: MessageInfo[];
-  /** The earliest time of the next query. */
-  resendAt: number;
-}
 
 export function createMessenger(): Messenger {
   return { queries: [], lastQueryId: 0, received: [], resendAt: 0 };

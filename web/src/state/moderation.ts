@@ -1,7 +1,7 @@
 /** Reports what a moderator has done to the session's own tracks. */
 
 import type { RoomEvent, TrackInfo } from "../protocol.js";
-import type { Client } from "./client.js";
+import type { Client } from "./model.js";
 
 /** `joinedTracks` are the session's tracks in the welcome of its join. */
 export function reportModeratedJoin(client: Client, joinedTracks: readonly TrackInfo[]): void {

@@ -2,8 +2,8 @@
 
 import { PASSIVE_INTERVAL_MS, type Ping, PING_INTERVAL_MS } from "../protocol.js";
 import { hasResumePending } from "./attempt.js";
-import type { Client } from "./client.js";
-import { hasCurrentConnection, hasReceivedWithin, isOpen, isReady, type Link, sendOnLink } from "./link.js";
+import { hasCurrentConnection, hasReceivedWithin, isOpen, isReady, sendOnLink } from "./link.js";
+import type { Client, Link } from "./model.js";
 import { isMediaFlowing, isOwnerResponsive, isPrimary } from "./primary.js";
 import { needsOwner } from "./search.js";
 import { MIN_HELLO_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";

@@ -10,33 +10,14 @@ import {
   type Welcome,
 } from "../protocol.js";
 import { closeAttempts } from "./attempt.js";
-import type { Client } from "./client.js";
 import { endSession, handleFinalError, isJoinCanceled } from "./leave.js";
-import { closeConnection, hasReceivedWithin, type Link, type OpenLink, sendOnLink } from "./link.js";
+import { closeConnection, hasReceivedWithin, sendOnLink } from "./link.js";
 import { handleLossy, handlePage, recordCapabilities } from "./messages.js";
+import type { AttachedClient, Client, Link, OpenLink } from "./model.js";
 import { reportModeratedJoin, reportModeration } from "./moderation.js";
 import { applyEvent, createRoster, listTracks } from "./roster.js";
 import { nameStandby } from "./standby.js";
 import { MEDIA_SILENCE_TIMEOUT_MS, RECONNECTING_TIMEOUT_MS, RESEND_DELAY_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
-
-/** Exists while the owner's link has a connection that was welcomed under the highest known epoch. That link is then the primary one. */
-export interface Attachment {
-  /** This and `searchUrl` are those of the last heartbeat. */
-  isDegraded?: boolean;
-  searchUrl?: string;
-  /** Adds that media has stopped since. */
-  isIsolated?: boolean;
-  /** Set by a `networkChanged`. */
-  predatesProbe?: boolean;
-  /** The last request sent since the welcome. */
-  lastSentId: number;
-  /** When the pending requests are sent again. */
-  resendAt?: number;
-  /** Set only on a relayed connection. */
-  nextDirectDialAt?: number;
-}
-
-export type AttachedClient = Client & { primary: Attachment; welcome: Welcome; ownerLink: OpenLink };
 
 export function isAttached(client: Client): client is AttachedClient {
   return client.primary !== undefined;

@@ -4,7 +4,7 @@
  */
 
 import { closeAttempts } from "./attempt.js";
-import type { Client } from "./client.js";
+import type { Client } from "./model.js";
 import { isAttached, isOwnerResponsive, isPrimary } from "./primary.js";
 import { RECONNECTING_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 

@@ -1,6 +1,6 @@
 /** Reports the quality of the participants' connections, according to the replica to which the client sends. */
 
-import type { Client } from "./client.js";
+import type { Client } from "./model.js";
 
 export function reportQuality({ activeLink, effects }: Client): void {
   const connection = activeLink?.connection;

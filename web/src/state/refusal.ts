@@ -1,9 +1,8 @@
 /** Decides when refusals that may come from a node of the wrong cluster, which has reused an address, end the session. */
 
 import type { ErrorInfo, ServerMessage } from "../protocol.js";
-import type { Attempt } from "./attempt.js";
-import type { Client } from "./client.js";
 import { endSession } from "./leave.js";
+import type { Attempt, Client } from "./model.js";
 import { failAttempt } from "./search.js";
 import { addTarget } from "./targets.js";
 

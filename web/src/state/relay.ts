@@ -1,7 +1,7 @@
 /** A client whose connection passes through a relay keeps dialing the owner itself, so that it needs two nodes no longer than necessary. */
 
 import { closeAttempts, hasResumePending, startAttempt } from "./attempt.js";
-import type { Client } from "./client.js";
+import type { Client } from "./model.js";
 import { isAttached } from "./primary.js";
 import { addJitter } from "./targets.js";
 import { DIAL_TIMEOUT_MS } from "./timers.js";

@@ -2,18 +2,10 @@
 
 import type { ServerMessage } from "../protocol.js";
 import { handleActivation, handleNewOwner } from "./activation.js";
-import { type Attempt, closeAttempts, startAttempt } from "./attempt.js";
-import type { Client } from "./client.js";
+import { closeAttempts, startAttempt } from "./attempt.js";
 import { restartPreferences, sendPreferencesIfDue } from "./layers.js";
-import {
-  closeConnection,
-  closeLink,
-  type Connection,
-  hasCurrentConnection,
-  hasReceivedWithin,
-  isOpen,
-  type OpenLink,
-} from "./link.js";
+import { closeConnection, closeLink, hasCurrentConnection, hasReceivedWithin, isOpen } from "./link.js";
+import type { Attempt, Client, Connection, OpenLink } from "./model.js";
 import { acceptOwner, handleOwnerMessage, isAttached, isPrimary } from "./primary.js";
 import { followRedirect } from "./search.js";
 import { getExpectedStandbyUrl } from "./standby.js";

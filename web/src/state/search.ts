@@ -1,14 +1,14 @@
 /** Looks for the room's owner while the client has none that responds. */
 
 import type { ErrorInfo, Redirect, ServerMessage } from "../protocol.js";
-import { type Attempt, closeAttempt, closeAttempts, expireAttempts, hasResumePending, startAttempt } from "./attempt.js";
-import type { Client } from "./client.js";
+import { closeAttempt, closeAttempts, expireAttempts, hasResumePending, startAttempt } from "./attempt.js";
 import { isCanceledJoinPending } from "./leave.js";
 import { findLink, hasReceivedWithin, isReady } from "./link.js";
+import type { Attempt, Client, Search, Target } from "./model.js";
 import { isOwnerResponsive, observeEpoch } from "./primary.js";
 import { isProbing } from "./probe.js";
 import { advanceSweep, ANSWER_RETENTION_MS, createSweep, SWEEP_DELAY_MS } from "./sweep.js";
-import { addJitter, addSuspect, addTarget, isLikely, isServed, needsHello, type Search, type Target } from "./targets.js";
+import { addJitter, addSuspect, addTarget, isLikely, isServed, needsHello } from "./targets.js";
 import { ABANDON_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
 /**

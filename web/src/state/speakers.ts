@@ -1,6 +1,6 @@
 /** Reports who speaks, according to the replica to which the client sends. */
 
-import type { Client } from "./client.js";
+import type { Client } from "./model.js";
 
 export function reportSpeakers(client: Client): void {
   const identities = client.activeLink?.connection?.speakers ?? [];

@@ -1,7 +1,7 @@
 /** Decides whether and when the client links to the node that the owner has named as its standby. */
 
 import type { LinkInfo, Welcome } from "../protocol.js";
-import type { Client } from "./client.js";
+import type { Client } from "./model.js";
 
 /** With the jitter, this delay keeps a standby's handshake from competing with the restore of the room. */
 const MIN_STANDBY_DELAY_MS = 400;

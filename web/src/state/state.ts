@@ -1,8 +1,8 @@
 /** Derives what the application sees of the connection. */
 
-import type { Client } from "./client.js";
 import { isJoinCanceled } from "./leave.js";
 import { findLink, hasReceivedWithin, isOpen, isReady } from "./link.js";
+import type { Client } from "./model.js";
 import { isProbeRecent } from "./probe.js";
 import { RECONNECTING_TIMEOUT_MS } from "./timers.js";
 

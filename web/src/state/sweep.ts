@@ -5,8 +5,8 @@
 
 import { DEFAULT_RESUME_WINDOW_MS } from "../protocol.js";
 import { closeAttempt, closeAttempts, startAttempt } from "./attempt.js";
-import type { Client } from "./client.js";
-import { addJitter, isLikely, isServed, needsHello, type Search, type Target } from "./targets.js";
+import type { Client, Search, Sweep, Target } from "./model.js";
+import { addJitter, isLikely, isServed, needsHello } from "./targets.js";
 import { REDIAL_INTERVAL_MS, SEARCH_TICK_INTERVAL_MS } from "./timers.js";
 
 /** The head start of the likely targets. */
@@ -30,21 +30,6 @@ const MAX_SWEEP_ATTEMPT_COUNT = 128;
 const PASS_DURATION_MS = 2000;
 const FINAL_PASS_LEAD_MS = 1000;
 const FINAL_PASS_EXTENSION_MS = 3000;
-
-/** Paces the dials of the unlikely targets. */
-export interface Sweep {
-  readonly startedAt: number;
-  /** The time of the last dial, or `startedAt`. */
-  dialedAt: number;
-  /** Follows that dial if no node answers. */
-  spacing: number;
-  readonly maxSpacing: number;
-  /** The minimum until `answeredUntil`. */
-  readonly answeredSpacing: number;
-  answeredUntil: number;
-  /** Skips the wait for the next dial. */
-  isDue?: boolean;
-}
 
 export function createSweep(client: Client, startedAt: number): Sweep {
   const answeredSpacing = addJitter(client, ANSWERED_SWEEP_SPACING_MS);

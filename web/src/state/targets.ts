@@ -2,41 +2,11 @@
 
 import { MAX_SUSPECTS } from "../protocol.js";
 import { hasHelloAt } from "./attempt.js";
-import type { Client } from "./client.js";
 import { hasReceivedWithin } from "./link.js";
+import type { Client, Search, Target } from "./model.js";
 import { isMediaFlowing, isOwnerResponsive, isPrimary } from "./primary.js";
 import { isProbing } from "./probe.js";
-import type { Sweep } from "./sweep.js";
 import { SILENCE_TIMEOUT_MS } from "./timers.js";
-
-export interface Search {
-  /** The nodes or load balancers to which hellos are sent, by URL. */
-  readonly targets: Map<string, Target>;
-  sweep: Sweep;
-  /** The `search_url` for which the search runs beside a working link to the owner. */
-  onlyUrl?: string;
-  /** A node that answers, and thus keeps the session alive. */
-  contact?: { url: string; answeredAt: number };
-  /** The incarnations that failed the client, oldest first. */
-  suspects: string[];
-  hasDialExpired?: boolean;
-  hasHelloExpired?: boolean;
-}
-
-export interface Target {
-  readonly url: string;
-  /** An `owner` is the last owner, a node that a redirect has named, or the first seed of a join. A `standby` may be the last relay. */
-  role?: "owner" | "standby";
-  dialCount: number;
-  dialedAt: number;
-  nextDialAt: number;
-  hasRefusedToken?: boolean;
-  /** Set when a redirect names the target. It becomes a suspect if it is silent from `awaitedAt` on. */
-  incarnation?: string;
-  awaitedAt: number;
-  /** Holds until the next dial. */
-  hasAnsweredAsOwner?: boolean;
-}
 
 /** Returns the target with `url`, which it creates if there is none. */
 export function addTarget(search: Search, url: string): Target {

@@ -2,10 +2,10 @@
 
 import type { NegotiationOutput } from "../negotiator.js";
 import { CAPABILITY_CODECS, NEGOTIATION_TIMEOUT_MS, type TrackInfo } from "../protocol.js";
-import type { Client } from "./client.js";
 import type { PathState } from "./io.js";
 import { isJoinCanceled } from "./leave.js";
-import { closeLink, findLinkByTransport, isOpen, type OpenLink, sendOnLink } from "./link.js";
+import { closeLink, findLinkByTransport, isOpen, sendOnLink } from "./link.js";
+import type { Client, OpenLink, Transport } from "./model.js";
 import { countSubscriptions, listTracks } from "./roster.js";
 import { redialOwner } from "./sweep.js";
 
@@ -14,27 +14,6 @@ import { redialOwner } from "./sweep.js";
  * again, so that a collision settles even if the application never stops changing tracks.
  */
 const MAX_OFFER_CHAIN_DURATION_MS = 1000;
-
-export interface Transport {
-  readonly id: number;
-  /** The joined track ids and codecs of the last `setIntent`. */
-  intentKey?: string;
-  /** The intent has changed, but waits until the chain of offers has ended. */
-  isIntentHeld?: boolean;
-  /** The last time at which a step began without an outstanding offer. */
-  stableAt: number;
-  isReady: boolean;
-  /** The last state of the path was `disconnected`. */
-  isSilent?: boolean;
-  /** When the path became `disconnected` or gathering failed, until ICE has been restarted for that. */
-  disconnectedAt?: number;
-  hasPendingOffer: boolean;
-  /** The browser has yet to apply a message of the replica, which may end the pending offer. That can take seconds. */
-  hasQueuedMessage?: boolean;
-  /** The replica has answered the tracks with which the transport began. */
-  hasUplinks: boolean;
-  offeredAt: number;
-}
 
 export function openTransport({ effects, uptime }: Client, id: number, iceServers: RTCIceServer[]): Transport {
   effects.push({ media: { type: "openTransport", transportId: id, iceServers } });
