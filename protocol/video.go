@@ -3,7 +3,7 @@ package protocol
 import "fmt"
 
 // CapabilityLayers in Welcome.Capabilities tells that the node accepts simulcast tracks and Preferences. Every node
-// lists it, because the Go SDK of 22e1635 requires that.
+// lists it, because the Go SDK of 0.3.0 requires that.
 const CapabilityLayers = "layers"
 
 const (

@@ -14,8 +14,8 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/wovenleaf/rsfu/internal/platform/config"
+	"github.com/wovenleaf/rsfu/internal/platform/version"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
-	"github.com/wovenleaf/rsfu/internal/server/node"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 )
 
 type commandLine struct {
-	Version kong.VersionFlag `help:"Print the version and exit."`
+	VersionFlag kong.VersionFlag `name:"version" help:"Print the version and exit."`
 
 	Demo        demoCommand        `cmd:"" help:"Start a cluster, put classes through failures, and check the promises."`
 	Dev         devCommand         `cmd:"" help:"Run a local cluster for development."`
@@ -42,6 +42,14 @@ type commandLine struct {
 	Record      recordCommand      `cmd:"" help:"Record rooms to files."`
 	Compose     composeCommand     `cmd:"" help:"Turn a recorded lesson into one video, with ffmpeg."`
 	Load        loadCommand        `cmd:"" help:"Run fault scenarios and check their histories."`
+	Version     versionCommand     `cmd:"" help:"Print the version."`
+}
+
+type versionCommand struct{}
+
+func (versionCommand) Run(parsed *kong.Context) error {
+	_, err := fmt.Fprintln(parsed.Stdout, parsed.Model.Vars()["version"])
+	return err
 }
 
 func main() {
@@ -81,7 +89,7 @@ func runCommand(arguments []string) error {
 	parser := kong.Must(&commandLine{},
 		kong.Name("rsfu"),
 		kong.Description("A cluster of WebRTC forwarding servers whose calls survive network switches, crashes and upgrades."),
-		kong.Vars{"version": "rsfu " + node.ReadVersion(), "change_rate": strconv.Itoa(replica.DefaultChangeRate)},
+		kong.Vars{"version": "rsfu " + version.Get(), "change_rate": strconv.Itoa(replica.DefaultChangeRate)},
 		kong.Help(printHelp),
 		config.BindEnvironment(),
 		kong.BindTo(ctx, (*context.Context)(nil)))

@@ -4,7 +4,7 @@ kind: Kustomization
 namespace: rsfu
 resources: [store.yaml, node.yaml]
 images:
-  - {name: rsfu, newName: registry.example.com/rsfu, newTag: v0.1.0}
+  - {name: rsfu, newName: registry.example.com/rsfu, newTag: v0.4.0}
 configMapGenerator:
   # One entry for each machine with the label rsfu/node=true, named after it: its zone and its public addresses.
   - name: machines

@@ -32,13 +32,13 @@ type ExchangeReply struct {
 	// Ownerships are the receiver's records of the rooms for which it knows a different epoch.
 	Ownerships []store.Ownership `json:"ownerships"`
 	// HasAllChanges tells that Ownerships includes what Exchange.ListsChanges asks for. It is not set if that is
-	// too much, or by the release 22e1635.
+	// too much, or by release 0.3.0.
 	HasAllChanges bool `json:"has_all_changes,omitzero"`
 	// Forwarding lists the receiver's replicas that may still forward under an earlier epoch.
 	Forwarding []RoomID `json:"forwarding"`
 	// IsVoteRefused tells that the sender has been swept, and needs the store to extend its permit.
 	IsVoteRefused bool `json:"vote_refused"`
-	// HasStore tells that the receiver can write the sender's reports. The release 22e1635 does not set it.
+	// HasStore tells that the receiver can write the sender's reports. Release 0.3.0 does not set it.
 	HasStore bool `json:"has_store,omitzero"`
 }
 

@@ -43,7 +43,7 @@ type FeedRoom struct {
 	// Number counts the standbys that the owner has named under its epoch. 0 releases the receiver.
 	Number uint64         `json:"number"`
 	Follow replica.Follow `json:"follow"`
-	// Load is the room's. A node of 22e1635 sends none.
+	// Load is the room's. A node of 0.3.0 sends none.
 	Load int64 `json:"load,omitzero"`
 	// IsReversal stops the standby of Number if it has activated. An owner without the store cannot start a new epoch instead.
 	IsReversal bool `json:"reversal,omitzero"`

@@ -60,7 +60,7 @@ type fixture struct {
 	isWatchStalled bool
 	// exchangeOutcomes answers the exchanges with its nodes. The test answers all others.
 	exchangeOutcomes map[store.Node]cluster.ProbeOutcome
-	// votersListChanges is cleared for voters that need the rooms named, as those of the release 22e1635 do.
+	// votersListChanges is cleared for voters that need the rooms named, as those of release 0.3.0 do.
 	votersListChanges bool
 
 	// feedOutcomes overrides the answer to the feeds of its nodes. isStandbyStuck makes standbys install nothing.

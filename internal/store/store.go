@@ -122,7 +122,7 @@ type RoomUnchanged struct {
 	Room     string
 	Revision int64
 	// IgnoresCommits omits the commits without ChangesVersion of a room that has an owner record, unless that record is
-	// from a57428b or earlier, which did not tell them apart. Only ForceDeleteRoom supports it.
+	// from 0.2.0 or earlier, which did not tell them apart. Only ForceDeleteRoom supports it.
 	IgnoresCommits bool
 	// IgnoresLog leaves only the condition that the room has no owner from after Revision. Only PutReceipt supports it.
 	IgnoresLog bool

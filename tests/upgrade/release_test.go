@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// releaseCommit is the previous release.
+// releaseCommit is that of the previous release, 0.3.0.
 const releaseCommit = "22e1635"
 
 // buildRelease builds ./cmd/name in the tree of commit, to which it adds testdata/participant as a command.

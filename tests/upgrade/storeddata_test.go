@@ -27,7 +27,8 @@ import (
 
 var rewrite = flag.Bool("rewrite", false, "write the selected archives of testdata with the releases that they are named after")
 
-// storedDataCommits has a release for each stored format. testdata/COMMIT.zip is a cluster directory that it wrote.
+// storedDataCommits has a release for each stored format: 0.1.0 and 0.2.0.
+// testdata/COMMIT.zip is a cluster directory that it wrote.
 var storedDataCommits = []string{"7e82ea8", "a57428b"}
 
 const (

@@ -152,7 +152,7 @@ export class Uplink {
   }
 }
 
-/** Chromium offers only the extensions of the first video section, which lacks these if a node of 22e1635 has made it. */
+/** Chromium offers only the extensions of the first video section, which lacks these if a node of 0.3.0 has made it. */
 function enableLayerExtensions(transceiver: HeaderExtensionControl): void {
   const extensions = transceiver.getHeaderExtensionsToNegotiate?.() ?? [];
   for (const extension of extensions) {

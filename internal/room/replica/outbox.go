@@ -60,7 +60,7 @@ func (w *writer) handleDeliveryResult(input DeliveryResult) {
 func (w *writer) advanceOutbox() {
 	oldest, hasUndelivered := w.outbox.FindOldest()
 	isLogTooLong := hasUndelivered && (w.replica.state.Sequence-oldest.Sequence > maxWebhookEventLag || w.log.retainsExcess(oldest.Sequence-1))
-	// 22e1635 does not read the backlog, so until the finalization a room archives only what that release would drop.
+	// 0.3.0 does not read the backlog, so until the finalization a room archives only what that release would drop.
 	mayEnd := len(w.replica.sessions) == 0 && w.replica.isFinalized()
 	if undelivered, isStarted := w.outbox.StartArchival(outbox.Time{Now: w.replica.now, Uptime: w.replica.uptime}, mayEnd, isLogTooLong); isStarted {
 		w.replica.effects.Archive = &Archive{Epoch: w.replica.position.Epoch, RoomInstance: w.replica.state.Instance, Undelivered: undelivered}

@@ -19,7 +19,7 @@ const maxCandidateFormats = 32
 func Parse(text string) (Description, error) { return ParseUpdate(text, nil) }
 
 // ParseUpdate is Parse for a description whose first sections already have currentCodecs. Such a section keeps its codec
-// if it lists it. Any other gets VP8 if it lists that, as at a node of 22e1635, and otherwise H.264.
+// if it lists it. Any other gets VP8 if it lists that, as at a node of 0.3.0, and otherwise H.264.
 func ParseUpdate(text string, currentCodecs []codec.Codec) (Description, error) {
 	session, err := parseDocument(text)
 	if err != nil {

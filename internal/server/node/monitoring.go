@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 
+	"github.com/wovenleaf/rsfu/internal/platform/version"
 	"github.com/wovenleaf/rsfu/internal/server/bearer"
 	"github.com/wovenleaf/rsfu/internal/server/metrics"
 )
@@ -29,7 +30,7 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 	tcp, webSocket := n.signaling.AdmissionStats()
 	return metrics.Snapshot{
 		Mirror:  n.engine.GetMirrorCounts(),
-		Version: ReadVersion(), Host: n.config.Host, Zone: n.config.Zone,
+		Version: version.Get(), Host: n.config.Host, Zone: n.config.Zone,
 		Status: *n.agentStatus.Load(), DroppedLogLineCount: n.config.GetDroppedLogLineCount(),
 		Signaling: n.signaling.Stats(), TCPAdmission: tcp, WebSocketAdmission: webSocket, Media: n.engine.Stats(), Peer: n.peers.Stats(),
 		FailedReloadCount: n.credentials.files.FailedCount(), CertificateExpiries: n.credentials.getCertificateExpiries(),

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -227,12 +226,4 @@ func (n *node) checkStoreError(err error) {
 	if errors.Is(err, store.ErrStoreLost) {
 		n.stop(err)
 	}
-}
-
-// ReadVersion returns the version that the Go toolchain stamped into this binary.
-func ReadVersion() string {
-	if info, found := debug.ReadBuildInfo(); found {
-		return info.Main.Version
-	}
-	return ""
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // With TLS, the calls of one pool to one node share an HTTP/2 connection, which a canceled call does not close.
-// Without TLS, and to a node of the release 22e1635, they use a limited number of HTTP/1.1 connections.
+// Without TLS, and to a node of release 0.3.0, they use a limited number of HTTP/1.1 connections.
 const (
 	// idleTimeout closes a connection that is not in use. It is below the server's.
 	idleTimeout = 50 * time.Second

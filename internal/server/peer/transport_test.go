@@ -25,7 +25,7 @@ type tlsPeer struct {
 	unanswered chan cluster.Input
 }
 
-// startTLSPeer serves only HTTP/1.1, as the release 22e1635 does, unless hasHTTP2 is set.
+// startTLSPeer serves only HTTP/1.1, as release 0.3.0 does, unless hasHTTP2 is set.
 func startTLSPeer(t *testing.T, hasHTTP2 bool) *tlsPeer {
 	host, p := generateHost(t), &tlsPeer{unanswered: make(chan cluster.Input, 100)}
 	handler, err := NewHandler(clusterKey, "current", clusterStoreID, newServices(func(input cluster.Input) {
@@ -119,7 +119,7 @@ func TestResetsOfIdleConnectionsAreNoCrash(t *testing.T) {
 			return
 		}
 		response.Header().Set(incarnationHeader, "current")
-		response.WriteHeader(http.StatusNoContent) // This is the answer of the release 22e1635.
+		response.WriteHeader(http.StatusNoContent) // This is the answer of release 0.3.0.
 	}))
 	defer server.Close()
 	client := newTestClient(t, clusterKey)

@@ -15,7 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/checksum"
 )
 
-// Release 7e82ea8 wrote no checksums. Its identity is replaced by the finalization, and its owner and node records by
+// Release 0.1.0 wrote no checksums. Its identity is replaced by the finalization, and its owner and node records by
 // claims and sweeps. Its logs are rewritten after the finalization, in steps that any node can continue.
 
 const (
@@ -23,7 +23,7 @@ const (
 	checksumCursorKey   = "rsfu/checksum-cursor"
 	checksumsAddedValue = "done"
 	checksumPageSize    = 256
-	// maxOldLogRetention is the longest time for which a released room of 7e82ea8 can matter.
+	// maxOldLogRetention is the longest time for which a released room of 0.1.0 can matter.
 	maxOldLogRetention = auth.MaxTokenLifetime + auth.MaxClockSkew
 )
 

@@ -17,7 +17,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
-// putOldBatch stores the first batch of room as release 7e82ea8 did.
+// putOldBatch stores the first batch of room as release 0.1.0 did.
 func putOldBatch(t *testing.T, s *Store, room, data string) {
 	value, err := proto.Marshal(&recordpb.Batch{Format: baseFormat, Index: 1, Epoch: 1, Data: []byte(data)})
 	require.NoError(t, err)

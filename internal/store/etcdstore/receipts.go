@@ -15,7 +15,7 @@ func (s *Store) GetReceipt(ctx context.Context, id string) (string, error) {
 	return executeAndDecode(ctx, s, requestTimeout, decodeReceipt, clientv3.OpGet(receiptPrefix+id))
 }
 
-// encodeReceipt adds a checksum only in a finalized store, because 22e1635 expects none.
+// encodeReceipt adds a checksum only in a finalized store, because 0.3.0 expects none.
 func (s *Store) encodeReceipt(receipt store.Receipt) string {
 	if !s.IsFinalized() {
 		return receipt.Value

@@ -58,7 +58,7 @@ func TestForcedDeletionOmitsAnOptionalReceiptInAFullStore(t *testing.T) {
 func TestForcedDeletionIgnoresNoCommitUnderAnOwnerRecordWithoutAVersionKey(t *testing.T) {
 	s := startSingleMember(t)
 	fence := storetest.ClaimRoom(t, s, "room", 0)
-	// A claim of a57428b wrote only the owner record.
+	// A claim of 0.2.0 wrote only the owner record.
 	claim, err := s.pool.newKVClient(0).Put(t.Context(), newRoomKeys("room").owner, "", clientv3.WithIgnoreValue())
 	require.NoError(t, err)
 	fence.Epoch = claim.Header.Revision

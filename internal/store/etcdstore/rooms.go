@@ -211,7 +211,7 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.
 	}
 	condition := cmp.Or(receipt.Condition, &store.RoomUnchanged{Room: room, Revision: current.revision, IgnoresCommits: true})
 	write := transaction{conditions: requireUnchanged(*condition), onSuccess: writes, timeout: bulkTimeout}
-	// A version key from before the epoch shows an owner record of a57428b or earlier.
+	// A version key from before the epoch shows an owner record of 0.2.0 or earlier.
 	if epoch := current.getModRevision(0); condition.IgnoresCommits && epoch != 0 && epoch <= current.getModRevision(2) {
 		write.conditions = []clientv3.Cmp{requireRevision(keys.owner, "=", epoch), requireRevision(keys.version, "<", condition.Revision+1)}
 	}

@@ -26,7 +26,7 @@ type applicant struct {
 	// The remaining fields describe its disk, if that is not empty.
 	MemberID  uint64      `json:"member_id,string"`
 	LastEntry LogPosition `json:"last_entry"`
-	// SkipsTerm is always set: an applicant takes part only in terms after the leader's. A leader of 22e1635 requires it.
+	// SkipsTerm is always set: an applicant takes part only in terms after the leader's. A leader of 0.3.0 requires it.
 	SkipsTerm bool `json:"skips_term,omitempty"`
 }
 

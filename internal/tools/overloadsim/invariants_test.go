@@ -83,7 +83,7 @@ func TestReactionIsSmallerThanTheFault(t *testing.T) {
 		config := getTestConfig()
 		switch {
 		case f.name == "full-links":
-			// This is how the release 22e1635 collapsed at the peak.
+			// This is how release 0.3.0 collapsed at the peak.
 			config.roomScale = 1
 		case f.name == "busy-zone-loss" && !*isFull:
 			// It sizes the processors by the load, so it needs full nodes.

@@ -68,7 +68,7 @@ test("a track is offered with the codec that the owner stores, and again after a
   assert.deepEqual(
     listOfferedCodecs((await createJoinedRunner()).client, submit),
     [undefined],
-    "a node of 22e1635 would reject H.264",
+    "a node of 0.3.0 would reject H.264",
   );
 
   const { client } = await createJoinedRunner(["codecs"]);
