@@ -95,3 +95,12 @@ func TestDocumentsThatSourcesMentionExist(t *testing.T) {
 		}
 	}
 }
+
+func TestJournalIndexListsEveryEntry(t *testing.T) {
+	index := readFile(t, "journal/README.md")
+	for _, name := range listFiles(t, ".md") {
+		if entry, isEntry := strings.CutPrefix(name, "journal/"); isEntry && entry != "README.md" {
+			assert.True(t, strings.Contains(index, "]("+entry+")"), "journal/README.md has no line for %s", entry)
+		}
+	}
+}
