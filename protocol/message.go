@@ -40,6 +40,8 @@ type ClientMessage struct {
 	// Lossy and History are only for an owner that has announced CapabilityMessages.
 	Lossy   *MessageContent `json:"lossy,omitzero"`
 	History *HistoryQuery   `json:"history,omitzero"`
+	// Moved answers a Move. The client's later Negotiations are for that transport.
+	Moved *TransportVersion `json:"moved,omitzero"`
 }
 
 // ServerMessage is one message from a node. Exactly one field besides Epoch is set.
@@ -57,6 +59,8 @@ type ServerMessage struct {
 	Quality     *Quality     `json:"quality,omitzero"`
 	Lossy       []*Message   `json:"lossy,omitempty"`
 	History     *HistoryPage `json:"history,omitzero"`
+	// Move tells that the sender continues the client's transport to the owner, in place of the connection's.
+	Move *TransportVersion `json:"move,omitzero"`
 	// NewOwner tells that the room has moved. The connection stays open as a link to a replica.
 	NewOwner *Redirect `json:"new_owner,omitzero"`
 	// Redirect and Error are the last message of a connection.
@@ -221,6 +225,8 @@ type Ping struct {
 	NeedsOwner bool `json:"needs_owner,omitzero"`
 	// OwnerSilent adds that the client receives neither messages nor media.
 	OwnerSilent bool `json:"owner_silent,omitzero"`
+	// Movable answers a Continuation, while the standby answers that transport's checks.
+	Movable TransportVersion `json:"movable,omitzero"`
 }
 
 // Heartbeat proves that a node is alive when it has nothing else to send. A node that holds a Hello
@@ -241,6 +247,8 @@ type Heartbeat struct {
 	Capabilities []string `json:"capabilities,omitempty"`
 	// Activation is set by a standby that has asked the publishers to send to it.
 	Activation Activation `json:"activation,omitzero"`
+	// Continues is set by a standby that can continue a transport. It holds until a heartbeat without it.
+	Continues *Continuation `json:"continues,omitzero"`
 }
 
 // Paused names the subscribed tracks that the owner does not send, because the client's link or

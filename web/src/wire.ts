@@ -9,6 +9,7 @@ export const CAPABILITY_CODECS = "codecs";
 export const CAPABILITY_LAYERS = "layers";
 export const CAPABILITY_LINKS = "links";
 export const CAPABILITY_MESSAGES = "messages";
+export const CAPABILITY_MOVING_TRANSPORT = "moving_transport";
 export const CAPABILITY_PREVIOUS_CREDENTIALS = "previous_credentials";
 export const CAPABILITY_QUALITY = "quality";
 export const CAPABILITY_SPEAKERS = "speakers";
@@ -55,6 +56,7 @@ export interface ClientMessage {
   preferences?: Preferences;
   lossy?: MessageContent;
   history?: HistoryQuery;
+  moved?: TransportVersion;
 }
 
 export interface ServerMessage {
@@ -70,6 +72,7 @@ export interface ServerMessage {
   quality?: Quality;
   lossy?: MessageInfo[];
   history?: HistoryPage;
+  move?: TransportVersion;
   new_owner?: Redirect;
   redirect?: Redirect;
   error?: ErrorInfo;
@@ -115,6 +118,7 @@ export interface Ping {
   media_silent?: boolean;
   needs_owner?: boolean;
   owner_silent?: boolean;
+  movable?: TransportVersion;
 }
 
 export interface Preferences {
@@ -133,6 +137,11 @@ export interface HistoryQuery {
   topic?: string;
   after?: number;
   before?: number;
+}
+
+export interface TransportVersion {
+  transport_id: number;
+  version: number;
 }
 
 export interface Welcome {
@@ -190,6 +199,7 @@ export interface Heartbeat {
   link?: LinkInfo;
   capabilities?: string[];
   activation?: Activation;
+  continues?: Continuation;
 }
 
 export interface Paused {
@@ -349,6 +359,11 @@ export type ErrorCode = string;
 export type Presence = "connected" | "reconnecting";
 
 export type TrackKind = "audio" | "screen" | "screen_audio" | "video";
+
+export interface Continuation {
+  transport_id: number;
+  candidates: string[];
+}
 
 export interface ParticipantQuality {
   identity: string;

@@ -19,6 +19,9 @@ type Table struct {
 	// other value on every transport. While it is zero, the engine still forwards and repairs what arrives, but
 	// sends nothing for an idle stream.
 	Activation Activation
+	// Sequence is the room's last event that the table reflects. ChangedAt is at least the last one that has changed a
+	// track, a mute, a grant or a subscription.
+	Sequence, ChangedAt uint64
 }
 
 // Activation orders the nodes that have asked a room's publishers to send to them: by Epoch, then by Number.
@@ -55,6 +58,7 @@ type Transport struct {
 	Preferences Preferences
 	// InheritedLimit replaces the limit on the downlinks whenever it changes.
 	InheritedLimit InheritedLimit
+	Move
 }
 
 // Credentials are one side's ICE ufrag and password.

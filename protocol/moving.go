@@ -1,0 +1,22 @@
+package protocol
+
+// A standby can continue the transport that a client has to the owner, with its keys and its negotiation. The client's
+// streams then survive a takeover.
+
+// CapabilityMovingTransport in Hello.Capabilities tells that the client lets a standby continue its transport. In
+// Welcome.Capabilities it tells that the node prepares such a client's transport for that.
+const CapabilityMovingTransport = "moving_transport"
+
+// Continuation is a standby's offer to continue the client's transport to the owner.
+type Continuation struct {
+	TransportID uint64 `json:"transport_id"`
+	// Candidates are the standby's media addresses, as "ip:port". They answer checks with that transport's credentials.
+	Candidates []string `json:"candidates"`
+}
+
+// TransportVersion identifies the state of a transport's negotiation.
+type TransportVersion struct {
+	TransportID uint64 `json:"transport_id"`
+	// Version is the session version in the origin line of the node's last description, which the client has applied.
+	Version uint64 `json:"version"`
+}
