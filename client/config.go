@@ -37,7 +37,7 @@ type Config struct {
 	// crash then takes about four more round trips; see docs/performance.md.
 	NoStandby bool
 	// NoAudioCopies saves the copy of each unmuted audio track that goes to the second node, about 30 kbit/s plus the
-	// track's bitrate. Subscribers then lose the audio of a server's outage; see docs/media.md.
+	// track's bitrate. Subscribers then lose the audio of a server's outage; see docs/media-failover.md.
 	NoAudioCopies bool
 
 	// OnEvent receives every change of the room after the join, once and in the room's order.

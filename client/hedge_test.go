@@ -16,7 +16,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// packetIDExtension is that of docs/media.md.
+// packetIDExtension is that of docs/media-failover.md.
 const packetIDExtension = 14
 
 // mergeAudio takes each frameIndex as a packet's number, and requires that no packet waits or changes its timestamp. It

@@ -9,7 +9,7 @@ The load report had no figure for what a listener notices, so that came first: t
 
 ## Design
 
-[docs/media.md](../../docs/media.md#hedged-audio) describes it. The standby already has a negotiated link to everyone. If it also has the audio, it can forward that on a guess,
+[docs/media.md](../../docs/media-failover.md#hedged-audio) describes it. The standby already has a negotiated link to everyone. If it also has the audio, it can forward that on a guess,
 because a wrong guess costs only duplicates. The limit of the gap is then the detection time plus one packet interval and the link's jitter: 20 to 60, 20, and 5 to 40 ms.
 
 | Question | Chosen | Rejected |

@@ -23,7 +23,7 @@ between 1fc931e and this entry. That covers the relay, the overload controller, 
 | The checker accepts announced pauses of audio | Before, nothing excused missing audio. Shedding is the design, and an unannounced gap or fewer than three playing tracks still fail. But a node that paused audio and kept video on a small link would pass | [The checker's limits](../../docs/checks.md#limits) |
 | `exceeds_node` in `oversized-room` | Any announced pause passes in that room, for any time. Its 24 neighbors are checked as before. The scenario failed check 19 without it, as a known issue | The same |
 | Shed audio counts as paused, not as lost or as a gap | The report's audio loss and gaps are not comparable with earlier ones, unless nothing was shed | [The measurements](../../docs/checks.md) |
-| Rebalancing needs no token of the cluster's budget, and a round moves 500 clients instead of 8 rooms | Two tests follow the new limits. Only each target's bucket and each room's interval now bound rebalancing. It was no guarantee | [The move budget](../../docs/architecture.md#the-move-budget) |
+| Rebalancing needs no token of the cluster's budget, and a round moves 500 clients instead of 8 rooms | Two tests follow the new limits. Only each target's bucket and each room's interval now bound rebalancing. It was no guarantee | [The move budget](../../docs/ownership.md#the-move-budget) |
 | The limits on a transport's memory rose from 121,000 and 70,000 bytes to 123,000 and 71,000 | The values grew by 230 and 210 bytes, to 120,790 and 69,050. The first limit was within the noise, and the second was not. This is no fault test | |
 
 ## The rule is gone

@@ -49,7 +49,7 @@ We expected the quarter to suffice, but a standby there follows only three rooms
 Leaving every case to the owner's relocation would take over 1 s. The owner's own statement that it serves clients would be the best evidence, but needs proof of both directions from the media engine.
 
 `field-unreachable` on 32 cores, one run each: 687 ms at p50 and 1,005 at p99 before the 300 ms, and 662 and 947 after. With only four rooms on the node, the 300 ms apply in full, and the slowest restore is 0.9 to 1.1 s.
-They also made the first copies of [hedged audio](../../docs/media.md#hedged-audio) too old to replay: six runs lost 24 to 62 packets each. The standby now hedges a room from its first report on, and the same runs lose 0 to 8.
+They also made the first copies of [hedged audio](../../docs/media-failover.md#hedged-audio) too old to replay: six runs lost 24 to 62 packets each. The standby now hedges a room from its first report on, and the same runs lose 0 to 8.
 
 ## Stuck work
 

@@ -7,7 +7,7 @@
 3. A node did not notice its own full link. Each subscriber lowered its own limit instead, and recovered alone.
 4. Loss caused more packets. After the loss of a zone at the peak, 35 to 45% of the survivors' output were retransmissions.
 
-[docs/media.md](../../docs/media.md#overload) has the rules. This entry has the reasons.
+[docs/media.md](../../docs/bandwidth.md#overload) has the rules. This entry has the reasons.
 
 ## Who loses first
 | Option | Verdict |
