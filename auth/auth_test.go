@@ -50,7 +50,7 @@ func signHS256(tb testing.TB, overrides jwt.MapClaims) string {
 func TestSignedClaimsVerifyOnlyWithTheSameKey(t *testing.T) {
 	key := auth.GenerateKey()
 	expected := auth.Claims{
-		Room: "algebra", Identity: "alice", Name: "Alïce", Node: "node-1",
+		Room: "algebra", Identity: "alice", Name: "Alïce", Node: "node-1", Region: "eu-west",
 		Grants: auth.AllGrants(), ExpiresAt: time.Unix(time.Now().Unix()+3600, 0), IssuedAt: time.Unix(time.Now().Unix()-60, 0),
 	}
 	token, err := key.Sign(expected)
@@ -91,6 +91,7 @@ func TestVerifyRejectsInvalidTokens(t *testing.T) {
 		"signature is invalid":  signExternally(t, jwt.SigningMethodHS256, []byte("other"), jwt.MapClaims{"exp": 1}),
 		"exp claim is required": signHS256(t, jwt.MapClaims{"exp": nil}),
 		"iat claim is required": signHS256(t, jwt.MapClaims{"iat": nil}),
+		`room_region "eu west"`: signHS256(t, jwt.MapClaims{"room_region": "eu west"}),
 		"iat is -1,":            signHS256(t, jwt.MapClaims{"iat": -1}),
 		"iat is 1800000301,":    signHS256(t, jwt.MapClaims{"iat": verifyTime.Unix() + 301}),
 		"iat is 1800000000000,": signHS256(t, jwt.MapClaims{"iat": verifyTime.UnixMilli()}),

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -31,6 +32,9 @@ const (
 
 // ErrTokenExpired is returned by Verify for a token that is valid except for its expiry.
 var ErrTokenExpired = errors.New("token has expired")
+
+// regionPattern matches the values that a node accepts as its --region.
+var regionPattern = regexp.MustCompile(`^[A-Za-z0-9_.-]{1,253}$`)
 
 var errZeroKey = errors.New("key is not set")
 
@@ -62,6 +66,8 @@ type Claims struct {
 	Record bool
 	// Node optionally names the node on which the room is placed if it does not exist yet.
 	Node string
+	// Region optionally names the region in which the room runs if it does not exist yet. Its claim is room_region.
+	Region string
 	// ExpiresAt is the end of the time in which the token can join. It does not end a session.
 	ExpiresAt time.Time
 	// IssuedAt tells whether the token predates a removal or a closing of the room, which revoke it.
@@ -81,6 +87,7 @@ type jwtClaims struct {
 	Name   string `json:"name,omitempty"`
 	Grants Grants `json:"grants"`
 	Node   string `json:"node,omitempty"`
+	Region string `json:"room_region,omitempty"`
 
 	Attributes protocol.Attributes      `json:"attributes,omitempty"`
 	Kind       protocol.ParticipantKind `json:"participant_kind,omitempty"`
@@ -129,6 +136,7 @@ func (s *Signer) Sign(claims Claims) (string, error) {
 		Name:             claims.Name,
 		Grants:           claims.Grants,
 		Node:             claims.Node,
+		Region:           claims.Region,
 		Attributes:       claims.Attributes,
 		Kind:             claims.Kind,
 		Record:           claims.Record,
@@ -173,7 +181,7 @@ func verifyToken(token string, now time.Time, findKey jwt.Keyfunc) (Claims, erro
 	}
 	claims := Claims{
 		Room: parsed.Room, Identity: parsed.Subject, Name: parsed.Name,
-		Grants: parsed.Grants, Node: parsed.Node, ExpiresAt: parsed.ExpiresAt.Time,
+		Grants: parsed.Grants, Node: parsed.Node, Region: parsed.Region, ExpiresAt: parsed.ExpiresAt.Time,
 		Attributes: parsed.Attributes, Kind: parsed.Kind, Record: parsed.Record,
 		IssuedAt: time.UnixMilli(int64(math.Round(parsed.IssuedAtSeconds * 1000))),
 	}
@@ -205,6 +213,9 @@ func (c Claims) validate(now time.Time) error {
 	errs := []error{protocol.ValidatePathName("room", c.Room), protocol.ValidatePathName("identity", c.Identity)}
 	if c.Name != "" {
 		errs = append(errs, protocol.ValidateName("name", c.Name))
+	}
+	if c.Region != "" && !regionPattern.MatchString(c.Region) {
+		errs = append(errs, fmt.Errorf("room_region %.80q does not match %s", c.Region, regionPattern))
 	}
 	if c.Kind.IsHidden() && len(c.Grants.Publish) > 0 {
 		errs = append(errs, errors.New("a hidden participant cannot have a publish grant"))

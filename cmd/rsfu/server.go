@@ -26,8 +26,9 @@ type serverCommand struct {
 	SecondaryKeyFile string `placeholder:"FILE" help:"File with another key that is accepted while the cluster's key is replaced."`
 	StateDirectory   string `placeholder:"DIRECTORY" help:"Directory for the small file with which a restarted node notices a lost or restored store. Default: systemd's StateDirectory, or ~/.local/state/rsfu."`
 
-	Host string `placeholder:"NAME" help:"Machine that runs this node. Standbys are on another one. Default: the host name."`
-	Zone string `placeholder:"NAME" help:"Availability zone of this node. Standbys are in another one, and admission reserves the largest. Default: none."`
+	Host   string `placeholder:"NAME" help:"Machine that runs this node. Standbys are on another one. Default: the host name."`
+	Zone   string `placeholder:"NAME" help:"Availability zone of this node. Standbys are in another one, and admission reserves the largest. Default: none."`
+	Region string `placeholder:"NAME" help:"Region of this node. A room and its standby stay in one region, and continue in another if that is lost. Default: none."`
 
 	Listen           netip.AddrPort `default:"127.0.0.1:7880" help:"Address that serves clients."`
 	AdvertiseURL     string         `placeholder:"URL" help:"ws:// or wss:// URL at which clients reach this node. Default: the --listen address."`
@@ -76,6 +77,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		Name:               c.Name,
 		Host:               c.Host,
 		Zone:               c.Zone,
+		Region:             c.Region,
 		ListenAddress:      c.Listen,
 		AdvertisedURL:      c.AdvertiseURL,
 		PeerListenAddress:  c.PeerListen,

@@ -19,6 +19,7 @@ type tokenCommand struct {
 	Attribute []string                 `sep:"none" placeholder:"KEY=VALUE" help:"Attribute of the participant, such as role=tutor; repeat the flag for each."`
 	Kind      protocol.ParticipantKind `help:"Makes the participant hidden, without the grant to publish: hidden or recorder."`
 	Record    bool                     `help:"Ask that the room be recorded."`
+	Region    string                   `placeholder:"NAME" help:"Region in which the room starts. Default: that of the node that its first client reaches."`
 	ValidFor  time.Duration            `default:"1h" help:"Time in which the token can join. A session outlives it."`
 	KeyFile   string                   `env:"RSFU_KEY_FILE" default:".rsfu-dev/key" help:"File with an HS256 secret or a PEM private key."`
 	KeyID     string                   `placeholder:"KID" help:"Name of that key in the nodes' --token-keys directory."`
@@ -40,7 +41,7 @@ func (c *tokenCommand) Run() error {
 		return wrapKeyFileError(c.KeyFile, err)
 	}
 	token, err := signer.Sign(auth.Claims{
-		Room: c.Room, Identity: c.Identity, Name: c.Name, Attributes: attributes, Kind: c.Kind, Record: c.Record,
+		Room: c.Room, Identity: c.Identity, Name: c.Name, Attributes: attributes, Kind: c.Kind, Record: c.Record, Region: c.Region,
 		Grants:    auth.Grants{Publish: c.Publish, Subscribe: c.Subscribe, Send: c.Send, Attributes: c.buildGrants()},
 		ExpiresAt: time.Now().Add(c.ValidFor),
 	})

@@ -30,6 +30,8 @@ type Config struct {
 	Version string
 	// Host and Zone are the failure domains of the node. Either may be empty.
 	Host, Zone string
+	// Region is as in store.NodeRecord.
+	Region string
 	// Capacity is the most load that the node takes. The link's limits are as in capacity.Limits.
 	Capacity                    int64
 	LinkPacketRate, LinkBitrate float64

@@ -161,6 +161,8 @@ type NodeRecord struct {
 	Stalling bool
 	// Host and Zone name what the node may fail together with. Either may be empty.
 	Host, Zone string
+	// Region names where the node runs. A node without one, as any of release 0.3.0, counts as part of every region.
+	Region string
 	// Quorum is how many nodes, itself included, the node must reach to forward media without the store.
 	// A node that publishes 0 forwards unconditionally.
 	Quorum int64
@@ -202,6 +204,8 @@ const (
 	ClaimRebalance   ClaimReason = "rebalance"
 	ClaimOrphan      ClaimReason = "orphan"
 	ClaimReclaim     ClaimReason = "reclaim"
+	ClaimRegionLost  ClaimReason = "region_lost"
+	ClaimReturn      ClaimReason = "return"
 )
 
 // Ownership is a room's owner record as of a store revision.
@@ -211,6 +215,8 @@ type Ownership struct {
 	Epoch  int64
 	Owner  Node
 	Reason ClaimReason
+	// HomeRegion is the region in which the room should run, or empty. A claim of release 0.3.0 erases it.
+	HomeRegion string `json:",omitempty"`
 	// Revision is a store revision at which this value held.
 	Revision int64
 }
@@ -231,6 +237,8 @@ type Claim struct {
 	Lapse  *Lapse
 	Owner  Node
 	Reason ClaimReason
+	// HomeRegion replaces that of the owner record.
+	HomeRegion string
 }
 
 // ClaimResult is the outcome of a Claim.

@@ -417,6 +417,7 @@ components:
         node: {type: string, description: "The owner, or empty if the room is idle and has been released."}
         epoch: {type: integer, format: int64, description: Rises with every change of owner.}
         claim_reason: {type: string, description: Why the owner claimed the room.}
+        home_region: {type: string, description: The region in which the room runs whenever that is possible. Absent if it has none.}
         sequence: {type: integer, format: int64, description: The last event.}
         participant_count: {type: integer, description: Without the hidden participants.}
         started_at: {type: string, format: date-time, description: When the room last got its first participant. Absent while it is empty.}
@@ -452,7 +453,7 @@ components:
         expires_at: {type: string, format: date-time}
     Node:
       type: object
-      required: [name, incarnation, url, version, host, zone, draining, overloaded, stalling, load, capacity, room_count]
+      required: [name, incarnation, url, version, host, zone, region, draining, overloaded, stalling, load, capacity, room_count]
       properties:
         name: {type: string}
         incarnation: {type: string, description: Changes at every start.}
@@ -460,6 +461,7 @@ components:
         version: {type: string}
         host: {type: string}
         zone: {type: string, description: Empty unless it is configured.}
+        region: {type: string, description: Empty unless it is configured.}
         draining: {type: boolean}
         overloaded: {type: boolean}
         stalling: {type: boolean, description: "It has recently stopped running several times, or has work that is stuck."}

@@ -18,7 +18,9 @@ type Room struct {
 	Node        string            `json:"node"`
 	Epoch       int64             `json:"epoch"`
 	ClaimReason store.ClaimReason `json:"claim_reason"`
-	Sequence    uint64            `json:"sequence"`
+	// HomeRegion is the region in which the room runs whenever that is possible.
+	HomeRegion string `json:"home_region,omitempty"`
+	Sequence   uint64 `json:"sequence"`
 	// ParticipantCount omits the hidden participants.
 	ParticipantCount int `json:"participant_count"`
 	// StartedAt is when the room last got its first participant. It is zero while the room is empty.
@@ -54,6 +56,7 @@ type Node struct {
 	Version    string `json:"version"`
 	Host       string `json:"host"`
 	Zone       string `json:"zone"`
+	Region     string `json:"region"`
 	Draining   bool   `json:"draining"`
 	Overloaded bool   `json:"overloaded"`
 	Stalling   bool   `json:"stalling"`
@@ -75,7 +78,7 @@ type MoveRequest struct {
 func describeRoom(ownership store.Ownership, state room.State) Room {
 	described := Room{
 		Name: ownership.Room, Instance: state.Instance, Node: ownership.Owner.Name, Epoch: ownership.Epoch,
-		ClaimReason: ownership.Reason, Sequence: state.Sequence, ParticipantCount: state.CountVisibleParticipants(),
+		ClaimReason: ownership.Reason, HomeRegion: ownership.HomeRegion, Sequence: state.Sequence, ParticipantCount: state.CountVisibleParticipants(),
 		Attributes: state.GetRoomAttributes(time.Now()), IsRecording: state.Room.IsRecording, IsRecordingRequested: state.IsRecordingRequested(),
 	}
 	if state.Room.StartedAtUnixMs != 0 {
@@ -141,7 +144,7 @@ func describeNodes(records store.Update) map[string]Node {
 	for key, record := range indexNodes(records) {
 		nodes[key] = Node{
 			Node: record.Node.Node, Version: record.Version, Draining: record.Draining, Overloaded: record.Overloaded,
-			Stalling: record.Stalling, Host: record.Host, Zone: record.Zone,
+			Stalling: record.Stalling, Host: record.Host, Zone: record.Zone, Region: record.Region,
 			Load: record.Load, Capacity: record.Capacity, RoomCount: max(roomCounts[record.Incarnation], int(record.DrainingRoomCount)),
 		}
 	}

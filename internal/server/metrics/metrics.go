@@ -65,6 +65,7 @@ func (m *Metrics) createSeries() {
 	for _, reason := range []store.ClaimReason{
 		store.ClaimCreate, store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable,
 		store.ClaimHandover, store.ClaimRebalance, store.ClaimOrphan, store.ClaimReclaim, store.ClaimIsolated, store.ClaimEvacuation,
+		store.ClaimRegionLost, store.ClaimReturn,
 	} {
 		m.claims.WithLabelValues(string(reason))
 	}

@@ -29,7 +29,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 	defer releaseLock()
 	peerSocket.Lock = lock
 	agent := cluster.New(cluster.Config{
-		Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Version: version.Get(), Capacity: n.config.Capacity, ResumeWindow: n.config.ResumeWindow,
+		Node: n.self, Host: n.config.Host, Zone: n.config.Zone, Region: n.config.Region, Version: version.Get(), Capacity: n.config.Capacity, ResumeWindow: n.config.ResumeWindow,
 		LinkPacketRate: float64(n.config.LinkPacketRate), LinkBitrate: 1e6 * float64(n.config.LinkMbps), PeerSocket: peerSocket,
 		MediaAddresses: n.engine.Addresses(),
 	})

@@ -32,7 +32,7 @@ func (s *Store) PutNode(ctx context.Context, record store.NodeRecord) error {
 		Version: record.Version, Draining: record.Draining, Load: record.Load, Capacity: record.Capacity, Overloaded: record.Overloaded,
 		Quorum: record.Quorum, WaitingSessions: record.WaitingSessions, Host: record.Host, Zone: record.Zone, Stalling: record.Stalling,
 		KnownSweepRevision: record.KnownSweepRevision, DrainingRoomCount: record.DrainingRoomCount, HasFormerNodes: record.HasFormerNodes,
-		LinkLimited:  record.LinkLimited,
+		LinkLimited: record.LinkLimited, Region: record.Region,
 		ReadsReports: record.ReadsReports, MediaAddresses: record.MediaAddresses, ConfiguredCapacity: record.ConfiguredCapacity,
 		MachineId: record.PeerSocket.Machine, BootId: record.PeerSocket.Boot, SocketAddress: record.PeerSocket.Address, SocketLock: record.PeerSocket.Lock,
 	})

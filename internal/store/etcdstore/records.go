@@ -104,11 +104,12 @@ func decodeOwnership(entry *mvccpb.KeyValue, revision int64) (store.Ownership, e
 		return store.Ownership{}, err
 	}
 	return store.Ownership{
-		Room:     strings.TrimPrefix(string(entry.Key), ownerPrefix),
-		Epoch:    entry.ModRevision,
-		Owner:    decodeIncarnation(record.Incarnation),
-		Reason:   store.ClaimReason(record.Reason),
-		Revision: revision,
+		Room:       strings.TrimPrefix(string(entry.Key), ownerPrefix),
+		Epoch:      entry.ModRevision,
+		Owner:      decodeIncarnation(record.Incarnation),
+		Reason:     store.ClaimReason(record.Reason),
+		HomeRegion: record.HomeRegion,
+		Revision:   revision,
 	}, nil
 }
 
@@ -135,6 +136,7 @@ func decodeNodeRecord(entry *mvccpb.KeyValue) (store.NodeRecord, error) {
 		Stalling:        record.Stalling,
 		Host:            record.Host,
 		Zone:            record.Zone,
+		Region:          record.Region,
 		Quorum:          record.Quorum,
 		WaitingSessions: record.WaitingSessions,
 		ReadsReports:    record.ReadsReports, MediaAddresses: record.MediaAddresses, ConfiguredCapacity: record.ConfiguredCapacity,

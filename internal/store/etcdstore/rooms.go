@@ -27,7 +27,7 @@ const (
 func (s *Store) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult, error) {
 	keys := newRoomKeys(claim.Room)
 	record, err := encodeRecord(keys.owner, &recordpb.Owner{
-		Format: baseFormat, Incarnation: encodeIncarnation(claim.Owner), Reason: string(claim.Reason), CallId: rand.Text(),
+		Format: baseFormat, Incarnation: encodeIncarnation(claim.Owner), Reason: string(claim.Reason), HomeRegion: claim.HomeRegion, CallId: rand.Text(),
 	})
 	if err != nil {
 		return store.ClaimResult{}, err

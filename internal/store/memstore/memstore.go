@@ -64,7 +64,7 @@ func (s *Store) Claim(_ context.Context, claim store.Claim) (store.ClaimResult, 
 		delete(s.released, claim.Room)
 	}
 	s.revision++
-	ownership := store.Ownership{Room: claim.Room, Epoch: s.revision, Owner: claim.Owner, Reason: claim.Reason, Revision: s.revision}
+	ownership := store.Ownership{Room: claim.Room, Epoch: s.revision, Owner: claim.Owner, Reason: claim.Reason, HomeRegion: claim.HomeRegion, Revision: s.revision}
 	s.rooms[claim.Room].ownership = ownership
 	s.recordOwnership(ownership)
 	return store.ClaimResult{Claimed: true, Ownership: ownership, Log: s.copyLog(claim.Room)}, nil

@@ -65,7 +65,7 @@ func renewLease(t *testing.T, s store.Store, incarnation string) int64 {
 }
 
 func testClaimComparesEpoch(t *testing.T, s store.Store) {
-	claim := store.Claim{Room: t.Name(), PreviousEpoch: 1, Owner: NewNode("successor"), Reason: store.ClaimCrash}
+	claim := store.Claim{Room: t.Name(), PreviousEpoch: 1, Owner: NewNode("successor"), Reason: store.ClaimCrash, HomeRegion: "r"}
 	missing := sendClaim(t, s, claim)
 	require.False(t, missing.Claimed)
 	require.Equal(t, t.Name(), missing.Ownership.Room)
@@ -92,7 +92,7 @@ func testClaimComparesEpoch(t *testing.T, s store.Store) {
 	require.NoError(t, err)
 	require.GreaterOrEqual(t, stored.Revision, stored.Epoch)
 	require.Equal(t, store.Ownership{
-		Room: t.Name(), Epoch: accepted.Ownership.Epoch, Owner: claim.Owner, Reason: claim.Reason, Revision: stored.Revision,
+		Room: t.Name(), Epoch: accepted.Ownership.Epoch, Owner: claim.Owner, Reason: claim.Reason, HomeRegion: "r", Revision: stored.Revision,
 	}, stored)
 }
 
@@ -218,7 +218,7 @@ func testRoomNamesAreIndependent(t *testing.T, s store.Store) {
 }
 
 func testNodeRemoval(t *testing.T, s store.Store) {
-	record := store.NodeRecord{Node: NewNode(t.Name()), Version: "v1", Draining: true, Load: 7, Capacity: 9, Overloaded: true, LinkLimited: true, Stalling: true, Host: "h", Zone: "z"}
+	record := store.NodeRecord{Node: NewNode(t.Name()), Version: "v1", Draining: true, Load: 7, Capacity: 9, Overloaded: true, LinkLimited: true, Stalling: true, Host: "h", Zone: "z", Region: "r"}
 	require.NoError(t, s.PutNode(t.Context(), record))
 	firstRevision := renewLease(t, s, t.Name())
 	revision := renewLease(t, s, t.Name())

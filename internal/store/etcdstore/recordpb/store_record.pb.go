@@ -217,6 +217,7 @@ type Owner struct {
 	Reason      string                 `protobuf:"bytes,3,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Random for each call of Claim, so that a duplicate recognizes the write of its original.
 	CallId        string `protobuf:"bytes,4,opt,name=call_id,json=callId,proto3" json:"call_id,omitempty"`
+	HomeRegion    string `protobuf:"bytes,5,opt,name=home_region,json=homeRegion,proto3" json:"home_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +280,13 @@ func (x *Owner) GetCallId() string {
 	return ""
 }
 
+func (x *Owner) GetHomeRegion() string {
+	if x != nil {
+		return x.HomeRegion
+	}
+	return ""
+}
+
 type Node struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Format          uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -308,6 +316,7 @@ type Node struct {
 	MediaAddresses     string `protobuf:"bytes,40,opt,name=media_addresses,json=mediaAddresses,proto3" json:"media_addresses,omitempty"`
 	ConfiguredCapacity int64  `protobuf:"varint,41,opt,name=configured_capacity,json=configuredCapacity,proto3" json:"configured_capacity,omitempty"`
 	LinkLimited        bool   `protobuf:"varint,42,opt,name=link_limited,json=linkLimited,proto3" json:"link_limited,omitempty"`
+	Region             string `protobuf:"bytes,50,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -517,6 +526,13 @@ func (x *Node) GetLinkLimited() bool {
 	return false
 }
 
+func (x *Node) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
@@ -724,12 +740,14 @@ const file_store_record_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x19\n" +
-	"\bpeer_url\x18\x04 \x01(\tR\apeerUrl\"\x8b\x01\n" +
+	"\bpeer_url\x18\x04 \x01(\tR\apeerUrl\"\xac\x01\n" +
 	"\x05Owner\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x17\n" +
-	"\acall_id\x18\x04 \x01(\tR\x06callId\"\xc9\x06\n" +
+	"\acall_id\x18\x04 \x01(\tR\x06callId\x12\x1f\n" +
+	"\vhome_region\x18\x05 \x01(\tR\n" +
+	"homeRegion\"\xe1\x06\n" +
 	"\x04Node\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x129\n" +
 	"\vincarnation\x18\x02 \x01(\v2\x17.rsfu.store.IncarnationR\vincarnation\x12\x18\n" +
@@ -761,7 +779,8 @@ const file_store_record_proto_rawDesc = "" +
 	"\rreads_reports\x18\x1e \x01(\bR\freadsReports\x12'\n" +
 	"\x0fmedia_addresses\x18( \x01(\tR\x0emediaAddresses\x12/\n" +
 	"\x13configured_capacity\x18) \x01(\x03R\x12configuredCapacity\x12!\n" +
-	"\flink_limited\x18* \x01(\bR\vlinkLimited\"4\n" +
+	"\flink_limited\x18* \x01(\bR\vlinkLimited\x12\x16\n" +
+	"\x06region\x182 \x01(\tR\x06region\"4\n" +
 	"\x06Report\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"{\n" +
