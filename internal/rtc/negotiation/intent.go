@@ -11,6 +11,9 @@ type intent struct {
 	tracks []Track
 	// rejected holds the ids of the elements of tracks that the peer refused.
 	rejected map[string]bool
+	// spareCount is the argument of KeepSpareStreams. areSparesDeclined tells that the peer has refused one.
+	spareCount        int
+	areSparesDeclined bool
 	// dirty is false only if the stable sections are known to match the intent.
 	dirty bool
 }
@@ -32,8 +35,9 @@ func (i *intent) setTracks(tracks []Track) {
 }
 
 // rejectTracks excludes the tracks in ids from later offers and reports them in output. It skips
-// ids that have left the intent.
+// ids that have left the intent. The empty id is that of a spare stream.
 func (i *intent) rejectTracks(ids map[string]bool, reason string, output *Output) {
+	i.areSparesDeclined = i.areSparesDeclined || ids[""]
 	for _, track := range i.tracks {
 		if ids[track.ID] && !i.rejected[track.ID] {
 			i.rejected[track.ID] = true

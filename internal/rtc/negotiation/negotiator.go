@@ -123,8 +123,8 @@ func (n *Negotiator) PendingOfferID() uint64 {
 	return n.pending.message.ID
 }
 
-// Sending returns the local streams that the peer has accepted, in section order. The result is
-// immutable.
+// Sending returns the local streams that the peer has accepted, in section order. A spare stream is among
+// them from the offer that names its track. The result is immutable.
 func (n *Negotiator) Sending() []table.Stream { return n.sending }
 
 // IsEnding reports whether the outstanding local offer removes stream, which is one of Sending.

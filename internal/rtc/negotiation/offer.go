@@ -34,6 +34,7 @@ func (n *Negotiator) createOfferIfNeeded(output *Output) *protocol.Offer {
 		n.intent.dirty = false
 		return nil
 	}
+	n.startSpareStreams(sections, output)
 	return n.createOffer(sections, output)
 }
 
@@ -55,7 +56,7 @@ func (n *Negotiator) createOffer(sections []section, output *Output) *protocol.O
 		Tracks: make(map[string]string, len(n.intent.tracks)),
 	}
 	for _, s := range sections {
-		if s.local.ssrc != 0 {
+		if s.local.trackID != "" {
 			offer.Tracks[s.mid] = s.local.trackID
 		}
 	}
@@ -77,20 +78,24 @@ func (n *Negotiator) planSections() []section {
 	for index, s := range sections {
 		if track := s.getLocalTrack(); unassigned[track] {
 			delete(unassigned, track)
-		} else {
+		} else if !s.local.isSpare() {
 			sections[index].local = source{}
 		}
 	}
-	if len(unassigned) == 0 {
+	n.assignSpareStreams(sections, unassigned)
+	missingSpareCount := n.countMissingSpareStreams(sections)
+	if len(unassigned)+missingSpareCount == 0 {
 		return sections
 	}
-	layout := newLayout(sections)
+	layout, spareGroups := newLayout(sections), collectSpareGroups(sections)
 	for _, track := range n.intent.tracks {
 		if unassigned[track] {
 			index := n.allocateSection(layout, track)
 			layout.sections[index].local = n.allocateSource(track)
+			layout.sections[index].local.spareGroup = spareGroups[track.SyncGroup]
 		}
 	}
+	n.addSpareStreams(layout, missingSpareCount)
 	return layout.sections
 }
 

@@ -1,6 +1,7 @@
 package negotiation
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -45,6 +46,9 @@ type source struct {
 	// syncGroup and isStereo are zero in a remote source.
 	syncGroup uint32
 	isStereo  bool
+	// spareGroup, unless it is 0, replaces syncGroup in descriptions. It is the group with which a spare stream was
+	// negotiated, and is shared by the later tracks of its syncGroup.
+	spareGroup uint32
 }
 
 func (s *section) getLocalTrack() Track {
@@ -53,6 +57,10 @@ func (s *section) getLocalTrack() Track {
 
 // describe returns the section as it appears in a LocalOffer or a LocalAnswer.
 func (s *section) describe(operation Operation, role Role) sdp.Section {
+	trackID := s.local.trackID
+	if s.local.isSpare() {
+		trackID = "spare-" + s.mid // Without an msid, the section would have no group.
+	}
 	return sdp.Section{
 		Mid:      s.mid,
 		Kind:     s.kind,
@@ -71,8 +79,8 @@ func (s *section) describe(operation Operation, role Role) sdp.Section {
 		UpperSSRCs:     s.local.upperSSRCs,
 		RIDs:           s.rids,
 		SendsStereo:    s.local.isStereo,
-		SyncGroup:      s.local.syncGroup,
-		TrackID:        s.local.trackID,
+		SyncGroup:      cmp.Or(s.local.spareGroup, s.local.syncGroup),
+		TrackID:        trackID,
 	}
 }
 
@@ -102,7 +110,7 @@ func (n *Negotiator) setStableSections(sections []section, output *Output) {
 	sending, receiving := make([]table.Stream, 0, len(n.intent.tracks)), make([]table.Stream, 0, len(n.receiving)+1)
 	var labels map[string]table.Label
 	for _, s := range sections {
-		if s.local.ssrc != 0 {
+		if s.local.trackID != "" {
 			sending = s.appendStreams(sending, s.local, s.remotePayloadType)
 		}
 		if s.remote.isActive() {
