@@ -42,7 +42,7 @@ func (r *router) receiveDatagram(d *datagram) error {
 	if p := d.peer; p != nil && p.router == r && !p.isClosed && p.path.ReverseMove(r.now, d.source, d.data) {
 		p.changeAddress(d.source, 0)
 	}
-	if d.protocol == transport.STUN {
+	if d.protocol == transport.STUN && !transport.IsSuccessResponse(d.data) {
 		return r.receiveSTUN(d)
 	}
 	if d.peer == nil {
@@ -51,6 +51,10 @@ func (r *router) receiveDatagram(d *datagram) error {
 	switch p := d.peer; {
 	case p == nil || p.router != r || p.isClosed:
 		return transport.ErrUnauthenticated
+	case d.protocol == transport.STUN:
+		return p.receiveCheckResponse(d)
+	case p.entry.IsPassive:
+		return p.relayToHolder(d)
 	case d.protocol == transport.DTLS:
 		p.receiveDTLS(d)
 		return nil
@@ -96,7 +100,9 @@ func (r *router) receiveSTUN(d *datagram) error {
 			d.source.tcp.isPending.Store(false)
 		}
 	}
-	p.applyPathUpdate(d.source, update)
+	if p.applyPathUpdate(d.source, update); update.Accepted && p.ice != nil {
+		p.recordPairCheck(d, check)
+	}
 	return nil
 }
 

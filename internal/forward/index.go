@@ -65,7 +65,9 @@ func (x *index) appendRecipients(recipients []recipient, d *datagram) ([]recipie
 	case transport.Unknown:
 		return nil, transport.ErrMalformed
 	case transport.STUN:
-		return x.appendCheckRecipient(recipients, d)
+		if !transport.IsSuccessResponse(d.data) {
+			return x.appendCheckRecipient(recipients, d)
+		}
 	}
 	if p := x.findPeer(d.source); p != nil {
 		return append(recipients, recipient{p.router.room, p}), nil
@@ -84,7 +86,7 @@ func (x *index) appendNewSourceRecipients(recipients []recipient, d *datagram) (
 			// The source has moved from unverified to byAddress since the caller's lookup.
 			recipients = append(recipients, recipient{p.router.room, p})
 		}
-	case d.source.tcp == nil && d.protocol != transport.Parity:
+	case d.source.tcp == nil && (d.protocol == transport.SRTP || d.protocol == transport.SRTCP):
 		// The sender's address may have changed.
 		candidates := x.bySSRC[transport.ReadSSRC(d.data)]
 		for _, p := range candidates[:min(len(candidates), maxTrialPeerCount)] {

@@ -63,6 +63,8 @@ type peer struct {
 
 	path   transport.Path[clientAddress]
 	checks checkHistory
+	// ice is nil unless the entry has ControlsICE.
+	ice *peerICE
 	// handshake is nil until the first DTLS datagram.
 	handshake *peerHandshake
 	// feedbackSSRC is the sender of the client's first SRTCP packet, or nil.
@@ -89,6 +91,7 @@ func (p *peer) applyEntry(entry table.Transport) {
 	p.applyPreferences(entry.Preferences)
 	p.reconcileDownlinks(entry.Downlinks)
 	p.isResuming = p.isResuming && len(entry.Downlinks) == 0
+	p.configureICE(entry)
 	p.entry = entry
 }
 
@@ -110,6 +113,7 @@ func (p *peer) close() {
 }
 
 func (p *peer) releaseAddress(address clientAddress) {
+	p.releasePair(address)
 	if p.engine.index.removeAddress(address, p) && address.tcp != nil {
 		_ = address.tcp.Close() // Its reader may have closed it.
 	}
@@ -139,15 +143,24 @@ func (p *peer) changeAddress(address clientAddress, silence time.Duration) {
 	if p.address.IsValid() {
 		p.engine.incrementCounter(addressChanges)
 	}
+	isSameLink := false
+	if p.ice != nil {
+		// A controlled browser's checks precede the move, so silence is only the time since the last of those.
+		silence = max(silence, p.path.GetSilenceBeforeMove())
+		isSameLink = address.Addr() == p.address.Addr() && silence < maxSameLinkSilence
+	}
 	if p.address = address; address.tcp != nil {
 		address.tcp.room.Store(p.router.room)
 	}
 	p.engine.index.addAddress(address, p)
-	p.session.Estimator.Reset()
-	p.session.RetransmissionBudget.ResetRoundTrip()
 	if p.handshake != nil {
 		p.handshake.address.Store(&address)
 	}
+	if isSameLink {
+		return
+	}
+	p.session.Estimator.Reset()
+	p.session.RetransmissionBudget.ResetRoundTrip()
 	if p.isActive {
 		p.startAnnouncement()
 		p.requestUplinkKeyframes()

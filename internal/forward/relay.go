@@ -52,7 +52,7 @@ func (e *Engine) receiveDatagram(d datagram, notify func(*Room)) {
 
 // tryRelayDatagram leaves every check for a local transport to that transport, which may then take the address over.
 func (e *Engine) tryRelayDatagram(d *datagram) (isRelayed bool) {
-	if d.protocol != transport.STUN {
+	if d.protocol != transport.STUN || transport.IsSuccessResponse(d.data) {
 		return e.relay.flows.HasFlow(d.source) && e.index.findPeer(d.source) == nil && e.relay.flows.ForwardDatagram(d.arrivedAt, d.source, d.data)
 	}
 	resolve := e.relay.resolver.Load()
@@ -107,3 +107,34 @@ func (c relayClient) Close() {
 		_ = c.address.tcp.Close()
 	}
 }
+
+// relayToHolder passes a datagram of a passive peer to the replica that has the transport. The replica treats the stream as one
+// more path of the browser, and answers there while the browser's media arrives there.
+func (p *peer) relayToHolder(d *datagram) error {
+	flows, resolve, now := p.engine.relay.flows, p.engine.relay.resolver.Load(), p.router.now
+	if p.ice == nil || p.ice.lastChecks[d.source] == nil || resolve == nil {
+		return transport.ErrUnauthenticated
+	}
+	if flows.ForwardDatagram(now, d.source, d.data) {
+		return nil
+	}
+	openStream := (*resolve)(p.entry.RelayTicket, d.source.AddrPort)
+	if openStream == nil {
+		return transport.ErrUnauthenticated
+	}
+	flows.OpenFlow(d.source, p.entry.LocalUfrag, passiveClient{relayClient{p.engine, d.source}}, openStream)
+	flows.ForwardDatagram(now, d.source, p.ice.lastChecks[d.source])
+	return nil
+}
+
+func (p *peer) stopRelaying(address clientAddress) {
+	if p.ice.lastChecks[address] != nil {
+		delete(p.ice.lastChecks, address)
+		p.engine.relay.flows.CloseFlow(address)
+	}
+}
+
+// passiveClient keeps its TCP connection when the flow ends, because that belongs to a peer.
+type passiveClient struct{ relayClient }
+
+func (passiveClient) Close() {}

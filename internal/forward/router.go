@@ -30,6 +30,7 @@ type router struct {
 	activation        table.Activation
 	activatedAt       time.Time
 	replays           []*replay
+	checkSchedule     checkSchedule
 	// pacedPeers have a pacer. isPacing is true if one of them had something to send in the last batch.
 	pacedPeers        []*peer
 	isPacing          bool
@@ -90,6 +91,7 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 		}
 		return isDone
 	})
+	r.sendDueChecks()
 	r.sendAnnouncements()
 	r.schedulePacers()
 	r.schedulePadding()

@@ -9,6 +9,7 @@ import (
 	"github.com/pion/stun/v4"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
 const (
@@ -36,15 +37,18 @@ type pendingCheck struct {
 // NewChecker returns a Checker for the ICE credentials of local and remote. Its requests nominate their path
 // over every path with a lower nomination. With a nomination of 0, they only test the path.
 func NewChecker(local, remote sdp.Endpoint, nomination uint32) *Checker {
-	attributes := []stun.Setter{
+	return newChecker(local.Ufrag, table.Credentials{Ufrag: remote.Ufrag, Password: remote.Password}, rand.Uint64(), nomination,
+		stun.RawAttribute{Type: parityAttribute}, stun.RawAttribute{Type: packetIDAttribute})
+}
+
+func newChecker(localUfrag string, remote table.Credentials, tieBreaker uint64, nomination uint32, features ...stun.Setter) *Checker {
+	attributes := append([]stun.Setter{
 		stun.BindingRequest,
 		stun.TransactionID,
-		stun.NewUsername(remote.Ufrag + ":" + local.Ufrag),
-		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, rand.Uint64())},
+		stun.NewUsername(remote.Ufrag + ":" + localUfrag),
+		stun.RawAttribute{Type: stun.AttrICEControlling, Value: binary.BigEndian.AppendUint64(nil, tieBreaker)},
 		stun.RawAttribute{Type: stun.AttrPriority, Value: binary.BigEndian.AppendUint32(nil, checkPriority)},
-		stun.RawAttribute{Type: parityAttribute},
-		stun.RawAttribute{Type: packetIDAttribute},
-	}
+	}, features...)
 	if nomination != 0 {
 		attributes = append(attributes, stun.RawAttribute{Type: stun.AttrUseCandidate},
 			stun.RawAttribute{Type: nominationAttribute, Value: binary.BigEndian.AppendUint32(nil, nomination)})

@@ -31,6 +31,8 @@ type Path[Address comparable] struct {
 	selected pathAddress[Address]
 	// receivedAt is the time of the last packet from selected.
 	receivedAt time.Time
+	// silenceBeforeMove is for how long the previous address had been silent when selected replaced it.
+	silenceBeforeMove time.Duration
 	// alternates are the other authenticated addresses, oldest first.
 	alternates []pathAddress[Address]
 	checks     transactionSet
@@ -83,6 +85,9 @@ func (p *Path[Address]) Addresses() []Address {
 	return addresses
 }
 
+// GetSilenceBeforeMove returns the time between the last packet from the previous address and the last move.
+func (p *Path[Address]) GetSilenceBeforeMove() time.Duration { return p.silenceBeforeMove }
+
 // ReceiveCheck records a connectivity check from source.
 func (p *Path[Address]) ReceiveCheck(now time.Time, source Address, check Check) PathUpdate[Address] {
 	if !p.checks.addID(check.id) {
@@ -94,7 +99,8 @@ func (p *Path[Address]) ReceiveCheck(now time.Time, source Address, check Check)
 	return PathUpdate[Address]{Accepted: true, Moved: isMoved, Evicted: evicted}
 }
 
-// ReceiveMedia records an authenticated SRTP or SRTCP datagram that is the newest of its SSRC.
+// ReceiveMedia records an authenticated SRTP or SRTCP datagram that is the newest of its SSRC, or a Controller's response
+// from its best pair.
 func (p *Path[Address]) ReceiveMedia(now time.Time, source Address, datagram []byte) PathUpdate[Address] {
 	sender, evicted := p.addAddress(source, p.selected.nomination)
 	return PathUpdate[Address]{Accepted: true, Moved: p.receivePacket(now, sender, datagram, true), Evicted: evicted}
@@ -165,7 +171,7 @@ func (p *Path[Address]) receivePacket(now time.Time, sender *pathAddress[Address
 	next := *sender
 	p.selected.deselectedAt = now
 	p.alternates = append(slices.DeleteFunc(p.alternates, func(a pathAddress[Address]) bool { return a.address == next.address }), p.selected)
-	p.selected, p.receivedAt = next, now
+	p.selected, p.receivedAt, p.silenceBeforeMove = next, now, now.Sub(p.receivedAt)
 	return true
 }
 

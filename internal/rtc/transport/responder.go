@@ -15,6 +15,9 @@ const nominationAttribute stun.AttrType = 0xC001
 // that its retransmissions are identical to their originals.
 const parityAttribute stun.AttrType = 0xFEC0
 
+// networkInfoAttribute is libwebrtc's GOOG-NETWORK-INFO: the id and the cost of the sender's network, in 16 bits each.
+const networkInfoAttribute stun.AttrType = 0xC057
+
 type transactionID = [stun.TransactionIDSize]byte
 
 // Check is an authenticated ICE connectivity check.
@@ -28,6 +31,12 @@ type Check struct {
 	isNomination bool
 	// nomination is the value of the NOMINATION attribute, or 0 if there is none.
 	nomination uint32
+	// username is the two ufrags, and is valid as long as datagram.
+	username []byte
+	// isControlling is true if the check has the ICE-CONTROLLING attribute.
+	isControlling bool
+	// networkCost is 0 unless the client reports it.
+	networkCost uint16
 }
 
 // Responder is the ICE-lite side of connectivity checks. It holds only buffers, so one Responder
@@ -61,10 +70,20 @@ func (r *Responder) AnswerRequest(localPassword string, source netip.AddrPort) (
 	if attribute, _ := r.request.Attributes.Get(nominationAttribute); len(attribute.Value) == 4 {
 		check.nomination = binary.BigEndian.Uint32(attribute.Value)
 	}
+	username, _ := r.request.Attributes.Get(stun.AttrUsername)
+	check.username, check.isControlling = username.Value, r.request.Contains(stun.AttrICEControlling)
+	if attribute, _ := r.request.Attributes.Get(networkInfoAttribute); len(attribute.Value) == 4 {
+		check.networkCost = binary.BigEndian.Uint16(attribute.Value[2:])
+	}
 	mappedAddress := &stun.XORMappedAddress{IP: source.Addr().AsSlice(), Port: int(source.Port())}
 	err = r.response.Build(stun.BindingSuccess, stun.NewTransactionIDSetter(check.id), mappedAddress, packetIDEcho(check.UsesPacketIDs),
 		integrity, stun.Fingerprint)
 	return check, r.response.Raw, err
+}
+
+// IsSuccessResponse reports whether datagram, which Classify reports as STUN, has the type of a binding success response.
+func IsSuccessResponse(datagram []byte) bool {
+	return len(datagram) >= 2 && binary.BigEndian.Uint16(datagram) == stun.BindingSuccess.Value()
 }
 
 // decodeSTUN reports whether datagram is a STUN message of expectedType with a valid FINGERPRINT.
