@@ -31,6 +31,8 @@ type Move struct {
 	Group uint32
 	// IsReplaced tells that the client has an inherited transport too. The entry has only audio, and gets no activation.
 	IsReplaced bool
+	// Vote is the last GrantRequest.Ballot that the client has accepted from this replica, or 0.
+	Vote uint32
 }
 
 // Inheritable is a transport of the active replica that its standby can continue.
@@ -54,4 +56,7 @@ type GrantRequest struct {
 	HasFailed bool
 	// NeedsClaim tells that a standby has ended without releasing its grant.
 	NeedsClaim bool
+	// Ballot, unless it is 0, must be sent to the client, whose answer is Move.Vote. The client accepts a ballot if
+	// that equals the last one that it has accepted for the transport, or if its half, rounded down, exceeds that one's.
+	Ballot uint32
 }
