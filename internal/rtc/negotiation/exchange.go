@@ -186,6 +186,7 @@ func (set sourceSet) add(s source) {
 func (n *Negotiator) commitExchange(e exchange, output *Output) {
 	n.applyTransport(e.operation, e.remote, output)
 	n.recordExtensionIDs(e.remote)
+	n.remoteVersion = e.remote.Version
 	n.setStableSections(e.sections, output)
 	n.intent.rejectTracks(e.declined, declinedReason, output)
 }

@@ -8,9 +8,9 @@ import (
 func (n *Negotiator) GetLabel(stream table.Stream) table.Label { return n.labels[stream.GetName()] }
 
 func (n *Negotiator) allocateSource(track Track) source {
-	allocated := source{trackID: track.ID, ssrc: n.ssrcs.allocateLocal(n.config.Random), syncGroup: track.SyncGroup, isStereo: track.IsStereo}
+	allocated := source{trackID: track.ID, ssrc: n.allocateSSRC(), syncGroup: track.SyncGroup, isStereo: track.IsStereo}
 	for layer := 1; layer < int(track.LayerCount); layer++ {
-		allocated.upperSSRCs[layer-1] = n.ssrcs.allocateLocal(n.config.Random)
+		allocated.upperSSRCs[layer-1] = n.allocateSSRC()
 	}
 	return allocated
 }

@@ -36,6 +36,11 @@ type Negotiator struct {
 	sessionID uint64
 	// These counters are not restored by a rollback.
 	version, lastOfferID, nextMid uint64
+	// remoteVersion is the session version of the peer's last applied description.
+	remoteVersion uint64
+	// allocatedCount is how many SSRCs of Config.FirstSSRC's block have been used. expiredSSRCs are those of RenewSSRCs.
+	allocatedCount uint32
+	expiredSSRCs   []uint32
 }
 
 // New returns a stable Negotiator with an empty intent.
@@ -56,7 +61,7 @@ func New(config Config) *Negotiator {
 func (n *Negotiator) Reset() {
 	fresh := New(n.config)
 	fresh.local, fresh.remote, fresh.sessionID, fresh.version = n.local, n.remote, n.sessionID, n.version
-	fresh.previousCredentials = n.previousCredentials
+	fresh.previousCredentials, fresh.allocatedCount = n.previousCredentials, n.allocatedCount
 	*n = *fresh
 }
 

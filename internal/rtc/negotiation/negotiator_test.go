@@ -80,10 +80,13 @@ func TestPublishCyclesReuseSectionsWithFreshSSRCs(t *testing.T) {
 	})
 }
 
-func TestAllocateLocalSkipsUsedSSRCs(t *testing.T) {
-	registry := ssrcRegistry{}
-	first := registry.allocateLocal(rand.New(rand.NewPCG(1, 1)))
-	assert.NotEqual(t, first, registry.allocateLocal(rand.New(rand.NewPCG(1, 1))))
+func TestAllocateSSRCSkipsUsedSSRCs(t *testing.T) {
+	n := &Negotiator{ssrcs: ssrcRegistry{}, config: Config{Random: rand.New(rand.NewPCG(1, 1))}}
+	first := n.allocateSSRC()
+	n.config.Random = rand.New(rand.NewPCG(1, 1))
+	assert.NotEqual(t, first, n.allocateSSRC())
+	n.config.FirstSSRC = &first
+	assert.Equal(t, first+1, n.allocateSSRC())
 }
 
 // One side's intent changes before every delivery. The other side's track must still be negotiated

@@ -76,7 +76,7 @@ func (n *Negotiator) planSections() []section {
 	sections := append(make([]section, 0, len(n.sections)+max(len(n.intent.tracks)-len(n.sending), 0)), n.sections...)
 	unassigned := n.intent.collectOfferable()
 	for index, s := range sections {
-		if track := s.getLocalTrack(); unassigned[track] {
+		if track := s.getLocalTrack(); unassigned[track] && !slices.Contains(n.expiredSSRCs, s.local.ssrc) {
 			delete(unassigned, track)
 		} else if !s.local.isSpare() {
 			sections[index].local = source{}

@@ -117,7 +117,7 @@ func TestClientRefusesActiveServer(t *testing.T) {
 func TestSSRCRegistryIsBounded(t *testing.T) {
 	server, offer := prepareClientOffer(t)
 	for range maxSSRCs {
-		server.ssrcs.allocateLocal(server.config.Random)
+		server.allocateSSRC()
 	}
 	_, err := server.Receive(protocol.Negotiation{Offer: offer})
 	assert.ErrorContains(t, err, "SSRCs, the limit is 100000")

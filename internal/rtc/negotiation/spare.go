@@ -71,7 +71,7 @@ func (n *Negotiator) countMissingSpareStreams(sections []section) int {
 func (n *Negotiator) addSpareStreams(l *layout, count int) {
 	l.idle[codec.Opus] = slices.DeleteFunc(l.idle[codec.Opus], func(index int) bool { return getSection(n.sections, index).local.ssrc != 0 })
 	for range count {
-		index, ssrc := n.allocateSection(l, Track{Codec: codec.Opus}), n.ssrcs.allocateLocal(n.config.Random)
+		index, ssrc := n.allocateSection(l, Track{Codec: codec.Opus}), n.allocateSSRC()
 		l.sections[index].local = source{ssrc: ssrc, spareGroup: ssrc | spareGroupBit}
 	}
 }

@@ -1,7 +1,5 @@
 package negotiation
 
-import "math/rand/v2"
-
 // maxSSRCs limits the streams over the lifetime of a transport, and so the size of its registry.
 // A transport that exceeds it is discarded.
 const maxSSRCs = 100_000
@@ -13,12 +11,18 @@ type ssrcRegistry map[uint32]string
 // localOwner is not a valid mid.
 const localOwner = ""
 
-// allocateLocal registers and returns an unused, nonzero SSRC.
-func (r ssrcRegistry) allocateLocal(random *rand.Rand) uint32 {
+// allocateSSRC registers and returns an unused, nonzero SSRC.
+func (n *Negotiator) allocateSSRC() uint32 {
 	for {
-		ssrc := random.Uint32()
-		if _, used := r[ssrc]; !used && ssrc != 0 {
-			r[ssrc] = localOwner
+		var ssrc uint32
+		if n.config.FirstSSRC == nil {
+			ssrc = n.config.Random.Uint32()
+		} else {
+			ssrc = *n.config.FirstSSRC + n.allocatedCount
+			n.allocatedCount++
+		}
+		if _, used := n.ssrcs[ssrc]; !used && ssrc != 0 {
+			n.ssrcs[ssrc] = localOwner
 			return ssrc
 		}
 	}

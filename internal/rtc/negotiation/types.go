@@ -70,6 +70,8 @@ type Config struct {
 	Candidates  []netip.AddrPort
 	// SignUfrag, if set, transforms each local ICE ufrag.
 	SignUfrag func(ufrag string) string
+	// FirstSSRC, if set, makes the local SSRCs consecutive from that one.
+	FirstSSRC *uint32
 	// Random generates the ICE credentials, the SSRCs and the SDP session id. Outside tests its
 	// source must be unpredictable, such as a securely seeded rand.ChaCha8.
 	Random *rand.Rand
