@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	errNotFinalized = protocol.Errorf(protocol.CodeNotFinalized, "the cluster takes messages and attributes only after `rsfu upgrade finalize`")
+	errNotFinalized = protocol.Errorf(protocol.CodeNotFinalized, "the cluster takes messages, attributes and groups only after `rsfu upgrade finalize`")
 	errLossyRate    = protocol.Errorf(protocol.CodeRateLimited, "lossy messages exceed %d cost units a second", protocol.LossyRate)
 )
 
@@ -50,7 +50,7 @@ func (s *Session) Send(content protocol.MessageContent) *Call {
 	content.To = slices.Clone(content.To)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.submitRequestLocked(protocol.Request{Action: protocol.ActionSend, Message: &content})
+	return s.submitRequestLocked(protocol.Request{Action: protocol.ActionSend, Message: new(s.pinAudience(content))})
 }
 
 // SendLossy sends a message that is not stored, acknowledged or repeated, such as the position of a cursor. It is lost
@@ -63,7 +63,9 @@ func (s *Session) SendLossy(content protocol.MessageContent) error {
 		return err
 	}
 	content.To = slices.Clone(content.To)
-	s.inbox.Put(clientstate.SendLossy{Message: content})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.inbox.Put(clientstate.SendLossy{Message: s.pinAudience(content)})
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"regexp"
@@ -11,8 +12,8 @@ import (
 // A lossy one is relayed by the owner, and is never stored.
 
 // CapabilityMessages in Hello.Capabilities tells that the client takes messages. In Welcome.Capabilities or
-// Heartbeat.Capabilities it tells that the node accepts ActionSend, ActionSetAttributes, ClientMessage.Lossy and
-// ClientMessage.History.
+// Heartbeat.Capabilities it tells that the node accepts ActionSend, ActionSetAttributes, ActionEnterGroup,
+// ClientMessage.Lossy and ClientMessage.History.
 const CapabilityMessages = "messages"
 
 // Limits of messages.
@@ -50,6 +51,9 @@ type MessageContent struct {
 	Data string `json:"data"`
 	// To, unless it is nil, makes the message private to these identities and its sender. They need not be in the room.
 	To []string `json:"to,omitzero"`
+	// Group limits a message without To to that breakout group and its sender. A sender may name AllGroups, and by default
+	// addresses its own group. A received message for everyone has none.
+	Group string `json:"group,omitempty"`
 }
 
 // Message is a message as its audience receives it.
@@ -123,6 +127,12 @@ func (c MessageContent) validateFields() error {
 		if err := ValidateName("recipient", identity); err != nil {
 			return err
 		}
+	}
+	if c.Group != "" && c.To != nil {
+		return errors.New("message has both to and group, expected at most one")
+	}
+	if err := ValidateGroup(cmp.Or(c.Group, MainGroup)); err != nil {
+		return err
 	}
 	if !utf8.ValidString(c.Data) {
 		return errors.New("data is not valid UTF-8")

@@ -23,6 +23,13 @@ type Grants struct {
 	Send []string `json:"send,omitempty"`
 	// Attributes lists the keys that the participant may change.
 	Attributes AttributeGrants `json:"attributes,omitzero"`
+	// Groups lists the breakout groups that the participant may enter by itself, and send messages to. It may have AllGroups.
+	Groups []string `json:"groups,omitempty"`
+}
+
+// CanEnter reports whether g allows entering group.
+func (g Grants) CanEnter(group string) bool {
+	return slices.Contains(g.Groups, group) || slices.Contains(g.Groups, AllGroups)
 }
 
 // CanSend reports whether g allows sending on topic.
@@ -40,9 +47,10 @@ func (g Grants) CanPublish(kind TrackKind) bool {
 	return slices.Contains(g.Publish, kind)
 }
 
-// Validate checks the kinds in Publish, the topics in Send and the keys in Attributes.
+// Validate checks the kinds in Publish, the topics in Send, the keys in Attributes and the names in Groups.
 func (g Grants) Validate() error {
-	return errors.Join(ValidateKinds("publish grant", g.Publish), ValidateTopicList("send grant", g.Send), g.Attributes.Validate())
+	return errors.Join(ValidateKinds("publish grant", g.Publish), ValidateTopicList("send grant", g.Send), g.Attributes.Validate(),
+		ValidateTopicList("groups grant", g.Groups))
 }
 
 // ValidateTopicList checks the size of topics, and that each is a topic or AnyTopic. field names them in the error.

@@ -63,6 +63,7 @@ type RoomInfo struct {
 	// IsRecording tells that the room has the session of a ParticipantRecorder, connected or not.
 	IsRecording bool       `json:"recording,omitzero"`
 	Attributes  Attributes `json:"attributes,omitempty"`
+	Groups      Groups     `json:"groups,omitempty"`
 }
 
 // Action is the change that a Request asks for.
@@ -79,6 +80,7 @@ const (
 	ActionLeave         Action = "leave"
 	ActionSend          Action = "send"
 	ActionSetAttributes Action = "set_attributes"
+	ActionEnterGroup    Action = "enter_group"
 )
 
 // CarriesData reports whether a request with a has the application's data. Such a request is only for a node with
@@ -99,6 +101,8 @@ type Request struct {
 	Message *MessageContent `json:"message,omitzero"`
 	// Attributes is set for ActionSetAttributes.
 	Attributes *AttributeChange `json:"attributes,omitzero"`
+	// Group is set for ActionEnterGroup, which is only for a node with CapabilityMessages.
+	Group string `json:"group,omitempty"`
 	// Failure may be set for the ActionLeave of a recorder.
 	Failure *RecordingFailure `json:"failure,omitzero"`
 	// TrackID is set for every other action.
@@ -147,6 +151,8 @@ const (
 	EventAttributes EventType = "attributes"
 	// EventRecording sets RoomInfo.IsRecording. It has no Identity.
 	EventRecording EventType = "recording"
+	// EventGroups changes RoomInfo.Groups. Its Identity is the author, or empty for the application's backend.
+	EventGroups EventType = "groups"
 	// EventSkipped takes the sequence of an event that is not for the receiver. It has no Identity.
 	EventSkipped EventType = "skipped"
 )
@@ -156,7 +162,7 @@ func (t EventType) IsKnown() bool {
 	switch t {
 	case EventJoined, EventReplaced, EventLeft, EventPresence, EventPublished, EventUnpublished, EventMuted, EventUnmuted,
 		EventCodecFallback, EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged,
-		EventMessage, EventAttributes, EventRecording, EventSkipped:
+		EventMessage, EventAttributes, EventRecording, EventGroups, EventSkipped:
 		return true
 	default:
 		return false
@@ -187,5 +193,6 @@ type Event struct {
 	Message       *Message         `json:"message,omitzero"`        // message
 	Attributes    *AttributeChange `json:"attributes,omitzero"`     // attributes
 	IsRecording   bool             `json:"recording,omitzero"`      // recording
+	GroupChanges  []GroupChange    `json:"group_changes,omitempty"` // groups
 	TrackID       string           `json:"track_id,omitempty"`      // all other types
 }

@@ -134,6 +134,8 @@ func (r Request) ValidateChange() error {
 		return validateContent(r.Message, MaxContentBytes)
 	case ActionSetAttributes:
 		return validateAttributeChange(r.Attributes)
+	case ActionEnterGroup:
+		return ValidateGroup(r.Group)
 	case ActionLeave:
 		if r.Failure != nil {
 			return r.Failure.Validate()

@@ -23,6 +23,7 @@ type roomSendCommand struct {
 	Topic string   `arg:"" help:"Topic of the message."`
 	Data  string   `arg:"" help:"Text of the message."`
 	To    []string `placeholder:"IDENTITY" sep:"none" help:"Recipient of a private message; repeat the flag for each. Default: everyone."`
+	Group string   `help:"Breakout group that gets the message. Default: all."`
 }
 
 type roomDeleteMessagesCommand struct {
@@ -31,10 +32,10 @@ type roomDeleteMessagesCommand struct {
 }
 
 var messageView = view[protocol.Message]{
-	headings: []string{"SEQUENCE", "TIME", "FROM", "TO", "TOPIC", "DATA"},
+	headings: []string{"SEQUENCE", "TIME", "FROM", "TO", "GROUP", "TOPIC", "DATA"},
 	listCells: func(message protocol.Message) []any {
 		sentAt := time.UnixMilli(message.TimeUnixMs).UTC().Format(time.RFC3339)
-		return []any{message.Sequence, sentAt, message.From, strings.Join(message.To, ","), message.Topic, message.Data}
+		return []any{message.Sequence, sentAt, message.From, strings.Join(message.To, ","), message.Group, message.Topic, message.Data}
 	},
 }
 
@@ -61,7 +62,7 @@ func (c *roomMessagesCommand) Run(ctx context.Context, parent *roomCommand) erro
 }
 
 func (c *roomSendCommand) Run(ctx context.Context, parent *roomCommand) error {
-	content := protocol.MessageContent{Topic: c.Topic, Data: c.Data, To: c.To}
+	content := protocol.MessageContent{Topic: c.Topic, Data: c.Data, To: c.To, Group: c.Group}
 	// The JSON encoder would replace invalid UTF-8 instead of refusing it.
 	if err := content.Validate(protocol.MaxContentBytes); err != nil {
 		return err

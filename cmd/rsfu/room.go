@@ -28,6 +28,9 @@ type roomCommand struct {
 	Send              roomSendCommand              `cmd:"" help:"Send a durable message to a room."`
 	DeleteMessages    roomDeleteMessagesCommand    `cmd:"" help:"Delete the oldest of a room's retained messages."`
 	SetAttributes     roomSetAttributesCommand     `cmd:"" help:"Set attributes of a room or of its participants."`
+	Groups            roomGroupsCommand            `cmd:"" help:"List a room's breakout groups."`
+	Assign            roomAssignCommand            `cmd:"" help:"Assign participants to breakout groups, all in one change."`
+	EndGroups         roomEndGroupsCommand         `cmd:"" help:"Return everyone to the main group."`
 	StartRecording    roomStartRecordingCommand    `cmd:"" help:"Ask that a room be recorded."`
 	StopRecording     roomStopRecordingCommand     `cmd:"" help:"End a room's recording, and refuse its recorders."`
 	PendingRecordings roomPendingRecordingsCommand `cmd:"" help:"List the rooms that wait for a recorder."`
@@ -66,6 +69,7 @@ type roomGrantCommand struct {
 	Publish   []protocol.TrackKind `required:"" placeholder:"KIND" help:"Kinds of track that may be published; empty for none."`
 	Subscribe bool                 `default:"true" negatable:"" help:"Allow subscribing."`
 	Send      []string             `placeholder:"TOPIC" help:"Topics on which messages may be sent, or * for all. Default: none."`
+	Groups    []string             `placeholder:"GROUP" help:"Breakout groups that the participant may enter, or * for all. Default: none."`
 	attributeGrantFlags
 }
 
@@ -106,7 +110,7 @@ func (c *roomMuteCommand) Run(ctx context.Context, parent *roomCommand) error {
 }
 
 func (c *roomGrantCommand) Run(ctx context.Context, parent *roomCommand) error {
-	grants := protocol.Grants{Publish: c.Publish, Subscribe: c.Subscribe, Send: c.Send, Attributes: c.buildGrants()}
+	grants := protocol.Grants{Publish: c.Publish, Subscribe: c.Subscribe, Send: c.Send, Attributes: c.buildGrants(), Groups: c.Groups}
 	return parent.sendModeration(ctx, http.MethodPut, grants, c.Room, "participants", c.Identity, "grants")
 }
 

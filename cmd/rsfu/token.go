@@ -15,6 +15,7 @@ type tokenCommand struct {
 	Publish   []protocol.TrackKind `default:"audio,video,screen,screen_audio" help:"Kinds of track that may be published; empty for none."`
 	Subscribe bool                 `default:"true" negatable:"" help:"Allow subscribing."`
 	Send      []string             `default:"*" placeholder:"TOPIC" help:"Topics on which messages may be sent; empty for none. Default: * for all."`
+	Groups    []string             `placeholder:"GROUP" help:"Breakout groups that the participant may enter, or * for all. Default: none."`
 	attributeGrantFlags
 	Attribute []string                 `sep:"none" placeholder:"KEY=VALUE" help:"Attribute of the participant, such as role=tutor; repeat the flag for each."`
 	Kind      protocol.ParticipantKind `help:"Makes the participant hidden, without the grant to publish: hidden or recorder."`
@@ -42,7 +43,7 @@ func (c *tokenCommand) Run() error {
 	}
 	token, err := signer.Sign(auth.Claims{
 		Room: c.Room, Identity: c.Identity, Name: c.Name, Attributes: attributes, Kind: c.Kind, Record: c.Record, Region: c.Region,
-		Grants:    auth.Grants{Publish: c.Publish, Subscribe: c.Subscribe, Send: c.Send, Attributes: c.buildGrants()},
+		Grants:    auth.Grants{Publish: c.Publish, Subscribe: c.Subscribe, Send: c.Send, Attributes: c.buildGrants(), Groups: c.Groups},
 		ExpiresAt: time.Now().Add(c.ValidFor),
 	})
 	if err != nil {

@@ -34,9 +34,12 @@ var deletedRoomView = view[admin.DeletedRoom]{
 }
 
 var participantView = view[admin.Participant]{
-	headings: []string{"IDENTITY", "NAME", "PRESENCE", "JOINED", "GRANTS", "TRACKS", "KIND", "ATTRIBUTES"},
+	headings: []string{"IDENTITY", "NAME", "PRESENCE", "JOINED", "GRANTS", "TRACKS", "KIND", "ATTRIBUTES", "GROUP"},
 	listCells: func(p admin.Participant) []any {
-		return []any{p.Identity, p.Name, p.Presence, formatTime(p.JoinedAt), formatGrants(&p.Grants), formatTracks(p.Tracks), p.Kind, formatAttributes(p.Attributes)}
+		return []any{
+			p.Identity, p.Name, p.Presence, formatTime(p.JoinedAt), formatGrants(&p.Grants), formatTracks(p.Tracks), p.Kind,
+			formatAttributes(p.Attributes), p.Group,
+		}
 	},
 }
 
@@ -95,6 +98,7 @@ func formatGrants(grants *protocol.Grants) string {
 	addKeys("own:", grants.Attributes.Own)
 	addKeys("others:", grants.Attributes.Others)
 	addKeys("room:", grants.Attributes.Room)
+	addKeys("groups:", grants.Groups)
 	return cmp.Or(formatKinds(grants.Publish, others...), "none")
 }
 

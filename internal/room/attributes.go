@@ -107,23 +107,23 @@ func (b *BatchBuilder) deleteRoomAttributes() {
 	}
 }
 
-// updateAttributeExpiry follows an event at the time now. An empty room retains its attributes as long as its messages.
-func (s *State) updateAttributeExpiry(now time.Time) {
-	s.attributesExpireAt = time.Time{}
-	if s.IsEmpty() && len(s.Room.Attributes) > 0 {
-		s.attributesExpireAt = now.Add(messages.EmptyRoomRetention)
+// updateRoomInfoExpiry follows an event at the time now. An empty room retains its attributes and groups as long as its messages.
+func (s *State) updateRoomInfoExpiry(now time.Time) {
+	s.roomInfoExpiresAt = time.Time{}
+	if s.IsEmpty() && len(s.Room.Attributes)+len(s.Room.Groups) > 0 {
+		s.roomInfoExpiresAt = now.Add(messages.EmptyRoomRetention)
 	}
 }
 
 // GetRoomAttributes returns the room's attributes unless they have expired at the time now. They must not be modified.
 func (s State) GetRoomAttributes(now time.Time) protocol.Attributes {
-	s.forgetExpiredAttributes(now)
+	s.forgetExpiredRoomInfo(now)
 	return s.Room.Attributes
 }
 
-func (s *State) forgetExpiredAttributes(now time.Time) {
-	if !s.attributesExpireAt.IsZero() && !s.attributesExpireAt.After(now) {
-		s.Room.Attributes, s.attributesExpireAt = nil, time.Time{}
+func (s *State) forgetExpiredRoomInfo(now time.Time) {
+	if !s.roomInfoExpiresAt.IsZero() && !s.roomInfoExpiresAt.After(now) {
+		s.Room.Attributes, s.Room.Groups, s.roomInfoExpiresAt = nil, nil, time.Time{}
 	}
 }
 

@@ -15,7 +15,9 @@ type BatchBuilder struct {
 	State State
 	// DataByteCount is the size of the batch's messages and attribute changes.
 	DataByteCount int
-	WebhookFilter WebhookFilter
+	// GroupChangeCount is the number of changes in its protocol.EventGroups.
+	GroupChangeCount int
+	WebhookFilter    WebhookFilter
 	// changes are the events that have no webhooks yet.
 	changes []rosterChange
 }

@@ -11,14 +11,14 @@ import (
 func encodeGrants(grants *protocol.Grants) *roompb.Grants {
 	return &roompb.Grants{
 		PublishKinds: convertStrings[string](grants.Publish), Subscribe: grants.Subscribe, SendTopics: grants.Send,
-		Attributes: encodeAttributeGrants(grants.Attributes),
+		Attributes: encodeAttributeGrants(grants.Attributes), Groups: grants.Groups,
 	}
 }
 
 func decodeGrants(stored *roompb.Grants) *protocol.Grants {
 	return &protocol.Grants{
 		Publish: convertStrings[protocol.TrackKind](stored.PublishKinds), Subscribe: stored.Subscribe, Send: stored.SendTopics,
-		Attributes: decodeAttributeGrants(stored.Attributes),
+		Attributes: decodeAttributeGrants(stored.Attributes), Groups: stored.Groups,
 	}
 }
 

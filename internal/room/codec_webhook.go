@@ -23,6 +23,7 @@ func encodeWebhook(webhook *Webhook) *roompb.Webhook {
 		Attributes:           convertOptional(webhook.Attributes, encodeAttributeChange),
 		Detail:               webhook.Detail,
 		MutedBy:              string(webhook.MutedBy),
+		GroupChanges:         convertAll(webhook.GroupChanges, encodeGroupChange),
 	}
 	if webhook.Track != nil {
 		stored.Track = encodeTrack(*webhook.Track)
@@ -47,6 +48,7 @@ func decodeWebhook(stored *roompb.Webhook) *Webhook {
 		Attributes:       convertOptional(stored.Attributes, decodeAttributeChange),
 		Detail:           stored.Detail,
 		MutedBy:          MuteSource(stored.MutedBy),
+		GroupChanges:     convertAll(stored.GroupChanges, decodeGroupChange),
 	}
 	if stored.Track != nil {
 		webhook.Track = new(decodeTrack(stored.Track))

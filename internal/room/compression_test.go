@@ -49,6 +49,7 @@ func (g textGenerator) addLargestSession(t *testing.T, builder *BatchBuilder, ki
 	claims.Name = g.drawText(protocol.MaxNameBytes)
 	for range protocol.MaxTopicListBytes / 4 {
 		claims.Grants.Send, claims.Grants.Attributes.Others = append(claims.Grants.Send, g.drawKey(3)), append(claims.Grants.Attributes.Others, g.drawKey(3))
+		claims.Grants.Groups = append(claims.Grants.Groups, g.drawKey(3))
 	}
 	if !kind.IsHidden() {
 		claims.Grants.Publish = auth.AllGrants().Publish
@@ -80,6 +81,11 @@ func (g textGenerator) buildLargestState(t *testing.T) State {
 	}
 	g.addLargestSession(t, builder, protocol.ParticipantRecorder)
 	require.Nil(t, commandChange(builder, protocol.AttributeChange{Room: g.drawAttributes(protocol.MaxRoomAttributes, protocol.MaxRoomAttributeBytes)}))
+	members := protocol.GroupMembers{}
+	for range protocol.MaxAssignedIdentities {
+		members[g.drawKey(32)] = []string{g.drawText(protocol.MaxAssignmentBytes/protocol.MaxAssignedIdentities - 32)}
+	}
+	require.Nil(t, assignGroups(builder, ModerationReplaceGroups, members).Error)
 	for index := range maxEndedSessions {
 		builder.Join(HashSecret(strconv.Itoa(index)), auth.Claims{ExpiresAt: startTime}, protocol.Join{})
 		require.Nil(t, commandChange(builder, protocol.AttributeChange{Participants: byIdentity{"absent": {"hand": ""}}}))

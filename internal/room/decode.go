@@ -47,9 +47,9 @@ func decodeSnapshot(data []byte) (State, error) {
 		History:         messages.DecodeHistory(snapshot.History),
 		messageReceipts: convertAll(snapshot.MessageReceipts, decodeReceipt),
 
-		attributesExpireAt: decodeTime(snapshot.AttributesExpireUnixMs),
-		hasRecordingToken:  snapshot.HasRecordingToken,
-		recordingChoice:    convertOptional(snapshot.RecordingChoice, decodeRecordingChoice),
+		roomInfoExpiresAt: decodeTime(snapshot.RoomInfoExpiresUnixMs),
+		hasRecordingToken: snapshot.HasRecordingToken,
+		recordingChoice:   convertOptional(snapshot.RecordingChoice, decodeRecordingChoice),
 	}
 	var participants []protocol.Participant
 	for _, session := range snapshot.Sessions {
@@ -76,7 +76,9 @@ func decodeSnapshot(data []byte) (State, error) {
 }
 
 func decodeRoomInfo(snapshot *roompb.Snapshot, sessions []*Session) protocol.RoomInfo {
-	info := protocol.RoomInfo{StartedAtUnixMs: snapshot.StartedUnixMs, IsRecording: snapshot.Recording, Attributes: snapshot.Attributes}
+	info := protocol.RoomInfo{
+		StartedAtUnixMs: snapshot.StartedUnixMs, IsRecording: snapshot.Recording, Attributes: snapshot.Attributes, Groups: snapshot.Groups,
+	}
 	if info.StartedAtUnixMs == 0 && len(sessions) > 0 {
 		info.StartedAtUnixMs = encodeTime(findOldestSession(sessions).JoinedAt)
 	}
@@ -122,6 +124,7 @@ func decodeEvent(stored *roompb.Event) *protocol.Event {
 		IsHidden:      stored.Hidden,
 		Attributes:    convertOptional(stored.Attributes, decodeAttributeChange),
 		IsRecording:   stored.Recording,
+		GroupChanges:  convertAll(stored.GroupChanges, decodeGroupChange),
 	}
 	if stored.Track != nil {
 		event.Track = new(decodeTrack(stored.Track))
@@ -157,6 +160,7 @@ func decodeCredentials(stored *roompb.Credentials) *Credentials {
 			Subscribe:  stored.GetSubscribe(),
 			Send:       stored.GetSendTopics(),
 			Attributes: decodeAttributeGrants(stored.GetAttributeGrants()),
+			Groups:     stored.GetGroupGrants(),
 		},
 		TokenExpiry:            time.UnixMilli(stored.GetTokenExpiryUnixMs()),
 		TokenIssuedAt:          decodeTime(stored.GetTokenIssuedUnixMs()),

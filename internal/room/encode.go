@@ -43,12 +43,13 @@ func (s State) EncodeSnapshot() []byte {
 		History:         s.History.Encode(),
 		MessageReceipts: convertAll(s.messageReceipts, encodeReceipt),
 
-		StartedUnixMs:          s.Room.StartedAtUnixMs,
-		Attributes:             s.Room.Attributes,
-		AttributesExpireUnixMs: encodeTime(s.attributesExpireAt),
-		Recording:              s.Room.IsRecording,
-		HasRecordingToken:      s.hasRecordingToken,
-		RecordingChoice:        convertOptional(s.recordingChoice, encodeRecordingChoice),
+		StartedUnixMs:         s.Room.StartedAtUnixMs,
+		Attributes:            s.Room.Attributes,
+		RoomInfoExpiresUnixMs: encodeTime(s.roomInfoExpiresAt),
+		Groups:                s.Room.Groups,
+		Recording:             s.Room.IsRecording,
+		HasRecordingToken:     s.hasRecordingToken,
+		RecordingChoice:       convertOptional(s.recordingChoice, encodeRecordingChoice),
 	}
 	for index, participant := range participants {
 		snapshot.Sessions = append(snapshot.Sessions, &roompb.Session{
@@ -113,6 +114,7 @@ func encodeEvent(event *protocol.Event) *roompb.Event {
 		Hidden:        event.IsHidden,
 		Attributes:    convertOptional(event.Attributes, encodeAttributeChange),
 		Recording:     event.IsRecording,
+		GroupChanges:  convertAll(event.GroupChanges, encodeGroupChange),
 	}
 	if event.Track != nil {
 		stored.Track = encodeTrack(*event.Track)
@@ -147,6 +149,7 @@ func encodeCredentials(credentials *Credentials) *roompb.Credentials {
 		Subscribe:              credentials.Grants.Subscribe,
 		SendTopics:             credentials.Grants.Send,
 		AttributeGrants:        encodeAttributeGrants(credentials.Grants.Attributes),
+		GroupGrants:            credentials.Grants.Groups,
 		RequestsRecording:      credentials.RequestsRecording,
 		TokenExpiryUnixMs:      credentials.TokenExpiry.UnixMilli(),
 		TokenIssuedUnixMs:      encodeTime(credentials.TokenIssuedAt),

@@ -67,6 +67,7 @@ func (r *Restriction) resolveGrants(claims auth.Claims) protocol.Grants {
 			Publish:   copyWithout(r.Grants.Publish, func(kind protocol.TrackKind) bool { return !claims.Grants.CanPublish(kind) }),
 			Subscribe: r.Grants.Subscribe && claims.Grants.Subscribe,
 			Send:      intersectTopics(r.Grants.Send, claims.Grants.Send),
+			Groups:    intersectTopics(r.Grants.Groups, claims.Grants.Groups),
 			Attributes: protocol.AttributeGrants{
 				Own:    intersectTopics(r.Grants.Attributes.Own, claims.Grants.Attributes.Own),
 				Others: intersectTopics(r.Grants.Attributes.Others, claims.Grants.Attributes.Others),

@@ -43,11 +43,19 @@ const (
 	ModerationSetAttributes  ModerationAction = "set_attributes"
 	ModerationStartRecording ModerationAction = "start_recording"
 	ModerationStopRecording  ModerationAction = "stop_recording"
+	// ModerationReplaceGroups returns the identities that it does not list to the main group, and ModerationUpdateGroups leaves them.
+	ModerationReplaceGroups ModerationAction = "replace_groups"
+	ModerationUpdateGroups  ModerationAction = "update_groups"
 )
 
 // CarriesData reports whether a command with a has the application's data. It restricts nobody, and BatchBuilder.SendAsBackend decides it.
 func (a ModerationAction) CarriesData() bool {
 	return a == ModerationSend || a == ModerationSetAttributes
+}
+
+// needsFinalization reports whether BatchBuilder.Moderate would store format 3 for a.
+func (a ModerationAction) needsFinalization() bool {
+	return a == ModerationStartRecording || a == ModerationStopRecording || a.ChangesGroups()
 }
 
 // OpensRoom reports whether a matters before a room's first join: it restricts an identity's tokens or, as an unban,
@@ -58,7 +66,7 @@ func (a ModerationAction) OpensRoom() bool {
 
 // getReceiptRetention returns how long the idempotency key of a command keeps an empty room stored.
 func (a ModerationAction) getReceiptRetention() time.Duration {
-	if a == ModerationMute || a == ModerationDeleteMessages {
+	if a == ModerationMute || a == ModerationDeleteMessages || a.ChangesGroups() {
 		return muteReceiptRetention
 	}
 	return auth.MaxTokenLifetime
@@ -76,6 +84,7 @@ type Moderation struct {
 	Message         *protocol.MessageContent  `json:"message,omitempty"`          // ModerationSend
 	ThroughSequence uint64                    `json:"through_sequence,omitempty"` // ModerationDeleteMessages
 	Attributes      *protocol.AttributeChange `json:"attributes,omitempty"`       // ModerationSetAttributes
+	Groups          protocol.GroupMembers     `json:"groups,omitzero"`            // ModerationReplaceGroups, ModerationUpdateGroups
 	// IsUnordered tells that the request had no precondition, so it may have been sent before any saved command.
 	IsUnordered bool `json:"unordered,omitempty"`
 }
@@ -99,6 +108,11 @@ func (m Moderation) Validate() error {
 		return protocol.Request{Action: protocol.ActionSetAttributes, Attributes: m.Attributes}.ValidateChange()
 	case ModerationSend:
 		return protocol.Request{Action: protocol.ActionSend, Message: m.Message}.ValidateChange()
+	case ModerationReplaceGroups, ModerationUpdateGroups:
+		if err := m.Groups.Validate(); err != nil {
+			return err
+		}
+		return nil
 	case ModerationDeleteMessages:
 		if m.ThroughSequence == 0 {
 			return errors.New("through is missing or 0, expected the sequence of the last message to delete")
@@ -142,6 +156,9 @@ func (m Moderation) computeDigest() digest {
 	}
 	if m.Attributes != nil {
 		text += fmt.Sprintf("\n%q", *m.Attributes) // Package fmt sorts the keys of a map.
+	}
+	if len(m.Grants.Groups)+len(m.Groups) > 0 {
+		text += fmt.Sprintf("\n%q\n%q", m.Grants.Groups, m.Groups.IndexByIdentity())
 	}
 	return computeDigest(text)
 }
@@ -212,6 +229,9 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 	if command.IsUnordered && b.State.couldUndoUnban(command) {
 		return ModerationResult{Error: protocol.Errorf(CodePreconditionRequired, "ban may have been sent before an unban of its identity")}
 	}
+	if command.Action.needsFinalization() && !b.State.IsFinalized {
+		return ModerationResult{Error: errFinalizationUnknown}
+	}
 	previousChangeCount := len(b.changes)
 	switch command.Action {
 	case ModerationClose:
@@ -219,10 +239,9 @@ func (b *BatchBuilder) Moderate(command Moderation) ModerationResult {
 	case ModerationDeleteMessages:
 		receipt.result.Error = b.deleteMessages(command.ThroughSequence)
 	case ModerationStartRecording, ModerationStopRecording:
-		if !b.State.IsFinalized {
-			return ModerationResult{Error: errFinalizationUnknown}
-		}
 		b.chooseRecording(command.Action == ModerationStartRecording)
+	case ModerationReplaceGroups, ModerationUpdateGroups:
+		receipt.result.SessionCount, receipt.result.Error = b.assignGroups(command)
 	default:
 		receipt.result.Error = b.moderateIdentity(command)
 	}
@@ -311,5 +330,6 @@ func (b *BatchBuilder) closeRoom() {
 		b.removeParticipant(session.Identity, protocol.CodeRoomClosed)
 	}
 	b.deleteRoomAttributes()
+	_, _ = b.assignGroups(Moderation{Action: ModerationReplaceGroups}) // No limit rejects an empty assignment.
 	b.appendRecord(Record{Closure: &Closure{ClosedAt: closing.limit, ExpiresAt: closing.limit.Add(auth.MaxTokenLifetime), knownLead: closing.knownLead}})
 }

@@ -19,6 +19,9 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 	if !isNext {
 		return protocol.Outcome{}, false
 	}
+	if request.Action == protocol.ActionEnterGroup {
+		return b.enterGroup(session, request), true
+	}
 	if err := b.checkRequest(session, request); err != nil {
 		return b.appendRejection(session, request.ID, err), true
 	}

@@ -84,9 +84,27 @@ func applyRandomAttributeChange(t *rapid.T, builder *BatchBuilder) {
 	}
 }
 
+func applyRandomGroupChange(t *rapid.T, builder *BatchBuilder) {
+	builder.MarkFinalized()
+	group := rapid.SampledFrom([]string{"main", "red", "*"}).Draw(t, "group")
+	if sessions := builder.State.Sessions(); len(sessions) > 0 && rapid.Bool().Draw(t, "isRequest") {
+		_ = enterGroup(builder, rapid.SampledFrom(sessions).Draw(t, "author").SecretHash, group)
+		return
+	}
+	builder.Moderate(Moderation{
+		IdempotencyKey: rapid.StringMatching(`[a-z]`).Draw(t, "key"),
+		Action:         rapid.SampledFrom([]ModerationAction{ModerationReplaceGroups, ModerationUpdateGroups}).Draw(t, "action"),
+		Groups:         protocol.GroupMembers{group: rapid.SampledFrom([][]string{nil, {"alice"}, {"anna", "bob"}}).Draw(t, "members")},
+	})
+}
+
 func applyRandomCommand(t *rapid.T, builder *BatchBuilder) {
 	defer builder.AppendWebhooks()
-	command := rapid.IntRange(0, 21).Draw(t, "command")
+	command := rapid.IntRange(0, 23).Draw(t, "command")
+	if command >= 22 {
+		applyRandomGroupChange(t, builder)
+		return
+	}
 	if command >= 19 {
 		applyRandomAttributeChange(t, builder)
 		return
@@ -108,6 +126,7 @@ func applyRandomCommand(t *rapid.T, builder *BatchBuilder) {
 			claims.Kind = rapid.SampledFrom([]protocol.ParticipantKind{"", protocol.ParticipantHidden, protocol.ParticipantRecorder}).Draw(t, "kind")
 			claims.Record, claims.Attributes = rapid.Bool().Draw(t, "record"), protocol.Attributes{"role": "student"}
 			claims.Grants.Attributes = protocol.AttributeGrants{Own: keys, Others: keys, Room: keys}
+			claims.Grants.Groups = []string{"red", "main"}
 		}
 		builder.Join(SecretHash{rapid.Byte().Draw(t, "hash")}, claims, protocol.Join{
 			AutoSubscribe: rapid.Bool().Draw(t, "autoSubscribe"),

@@ -14,7 +14,7 @@ import (
 // have their own list, so that messages cannot displace those of moderation.
 const messageReceiptRetention = time.Hour
 
-// maxGrantedTopicBytes limits the topics and attribute keys in the grants of all of a room's restrictions, which bounds a
+// maxGrantedTopicBytes limits the topics, attribute keys and groups in the grants of all of a room's restrictions, which bounds a
 // snapshot. Each counts topicFramingBytes more than its length.
 const (
 	maxGrantedTopicBytes = 32 << 10
@@ -84,19 +84,26 @@ func (b *BatchBuilder) SendAsBackend(command Moderation, admit Admit) Moderation
 	return receipt.result
 }
 
-// DescribeSender returns the protocol.Message.From and Name of a message by identity. A hidden participant has neither,
-// so its messages look like the backend's.
-func (s State) DescribeSender(identity string) (from, name string) {
-	if sender, _ := s.FindParticipant(identity); !sender.Kind.IsHidden() {
-		return sender.Identity, sender.Name
+// BuildMessage returns the message with content as its audience gets it, or its rejection. sender is empty for the
+// backend. A hidden participant's message has no From and no Name, so it looks like the backend's.
+func (s State) BuildMessage(sender string, content protocol.MessageContent) (*protocol.Message, *protocol.Error) {
+	content, err := s.addressMessage(sender, content)
+	if err != nil {
+		return nil, err
 	}
-	return "", ""
+	message := &protocol.Message{MessageContent: content}
+	if participant, _ := s.FindParticipant(sender); !participant.Kind.IsHidden() {
+		message.From, message.Name = participant.Identity, participant.Name
+	}
+	return message, nil
 }
 
 // appendMessage appends the event of a message by sender, which is empty for the backend, or returns why it cannot be stored.
 func (b *BatchBuilder) appendMessage(sender string, requestID uint64, content protocol.MessageContent, admit Admit) *protocol.Error {
-	message := &protocol.Message{MessageContent: content}
-	message.From, message.Name = b.State.DescribeSender(sender)
+	message, err := b.State.BuildMessage(sender, content)
+	if err != nil {
+		return err
+	}
 	if err := b.State.History.CheckCapacity(message); err != nil {
 		return err
 	}
@@ -147,10 +154,10 @@ func (s *State) forgetExpiredMessages(now time.Time) {
 
 // checkGrantedTopics rejects a command whose topics and attribute keys the room cannot store. Grants without any always pass.
 func (s State) checkGrantedTopics(command Moderation) *protocol.Error {
-	topics := slices.Concat(command.Grants.Send, command.Grants.Attributes.ListKeys())
+	topics := slices.Concat(command.Grants.Send, command.Grants.Attributes.ListKeys(), command.Grants.Groups)
 	for _, restriction := range s.restrictions {
 		if restriction.Grants != nil && restriction.Identity != command.Identity {
-			topics = append(append(topics, restriction.Grants.Send...), restriction.Grants.Attributes.ListKeys()...)
+			topics = append(topics, slices.Concat(restriction.Grants.Send, restriction.Grants.Attributes.ListKeys(), restriction.Grants.Groups)...)
 		}
 	}
 	if len(strings.Join(topics, ""))+len(topics)*topicFramingBytes > maxGrantedTopicBytes {
@@ -159,7 +166,7 @@ func (s State) checkGrantedTopics(command Moderation) *protocol.Error {
 	return nil
 }
 
-// intersectTopics returns the topics, or attribute keys, that both lists allow.
+// intersectTopics returns the topics, attribute keys or groups that both lists allow.
 func intersectTopics(first, second []string) []string {
 	if slices.Contains(first, protocol.AnyTopic) {
 		return second

@@ -41,8 +41,8 @@ type State struct {
 	receipts     []*Receipt // oldest first
 	// messageReceipts are those of the backend's messages and attribute changes, oldest first.
 	messageReceipts []*Receipt
-	// attributesExpireAt is set while the room has attributes and no participant.
-	attributesExpireAt time.Time
+	// roomInfoExpiresAt is set while the room has attributes or groups, and no participant.
+	roomInfoExpiresAt time.Time
 	// hasRecordingToken tells that a token has asked for a recording since the room was last empty.
 	hasRecordingToken bool
 	recordingChoice   *RecordingChoice
@@ -77,7 +77,7 @@ func (s State) HasOnlyClosure(now time.Time) bool {
 
 // GetExpiry returns the time until which the room must be stored once it has no session.
 func (s State) GetExpiry() time.Time {
-	expiries := []time.Time{s.closure.ExpiresAt, s.History.GetExpiry(), s.attributesExpireAt}
+	expiries := []time.Time{s.closure.ExpiresAt, s.History.GetExpiry(), s.roomInfoExpiresAt}
 	if s.recordingChoice != nil {
 		expiries = append(expiries, s.recordingChoice.ExpiresAt)
 	}
@@ -112,7 +112,7 @@ func (s *State) startBatch(batch Batch) {
 	s.ended = copyWithout(s.ended, func(ended *EndedSession) bool { return !ended.ExpiresAt.After(batch.Time) })
 	s.forgetExpiredModeration(batch.Time)
 	s.forgetExpiredMessages(batch.Time)
-	s.forgetExpiredAttributes(batch.Time)
+	s.forgetExpiredRoomInfo(batch.Time)
 	s.forgetExpiredRecordingChoice(batch.Time)
 }
 
@@ -156,7 +156,7 @@ func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Cre
 		return err
 	}
 	s.updateHistory(now, event)
-	s.updateAttributeExpiry(now)
+	s.updateRoomInfoExpiry(now)
 	s.updateOccupancy(now, credentials)
 	if event.Type == protocol.EventLeft || event.Type == protocol.EventReplaced {
 		s.storeEnded(now, EndedSession{

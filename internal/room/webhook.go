@@ -24,6 +24,7 @@ const (
 	TrackUnmuted      WebhookType = "track.unmuted"
 	MessageSent       WebhookType = "message.sent"
 	AttributesChanged WebhookType = "attributes.changed"
+	GroupsChanged     WebhookType = "groups.changed"
 	// RecordingStarted takes the place of a recorder's ParticipantJoined, and one of the other two that of its ParticipantLeft.
 	RecordingStarted WebhookType = "recording.started"
 	RecordingStopped WebhookType = "recording.stopped"
@@ -61,13 +62,14 @@ type Webhook struct {
 	Time     time.Time
 	Type     WebhookType
 
-	Identity, SessionID string                    // participant, recording and track types; the author of a message or of attributes
+	Identity, SessionID string                    // participant, recording and track types; the author of any other change
 	Name                string                    // ParticipantJoined
 	Reason              protocol.ErrorCode        // ParticipantLeft, RoomFinished, RecordingStopped, RecordingFailed
 	Detail              string                    // RecordingFailed
 	Kind                protocol.ParticipantKind  // participant types
 	MutedBy             MuteSource                // TrackMuted
 	Attributes          *protocol.AttributeChange // AttributesChanged
+	GroupChanges        []protocol.GroupChange    // GroupsChanged
 	Track               *protocol.Track           // track types
 	Message             *protocol.Message         // MessageSent
 	// MessagesExpireAt is set in RoomFinished if the room has a message history.
@@ -131,6 +133,9 @@ func (c rosterChange) listWebhooks(filter WebhookFilter) []Webhook {
 		if selected := selectKeys(*c.event.Attributes, filter.AttributeKeys); selected != nil {
 			return []Webhook{{Type: AttributesChanged, Identity: before.Identity, SessionID: before.SessionID, Attributes: selected}}
 		}
+	}
+	if changes := c.event.GroupChanges; len(changes) > 0 {
+		return []Webhook{{Type: GroupsChanged, Identity: before.Identity, SessionID: before.SessionID, GroupChanges: changes}}
 	}
 	after, exists := c.after.FindParticipant(c.event.Identity)
 	if before.SessionID == after.SessionID {

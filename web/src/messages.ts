@@ -14,7 +14,7 @@ import {
   type MessageInfo,
 } from "./protocol.js";
 import type { Input, SessionEffect } from "./state/io.js";
-import { assertKey, assertName, countTextBytes, createInvalidMessageError } from "./text.js";
+import { assertGroup, assertKey, assertName, countTextBytes, createInvalidMessageError } from "./text.js";
 
 /** With the `u` flag, only an unpaired surrogate has the category Cs. UTF-8 cannot encode one. */
 const UNPAIRED_SURROGATE = /\p{Cs}/u;
@@ -27,6 +27,8 @@ export interface LossyMessage {
   data: string;
   /** The recipients of a private message. */
   to?: string[];
+  /** The breakout group for which the message is, unless it is private or for everyone. */
+  group?: string;
 }
 
 export interface Message extends Omit<LossyMessage, "from"> {
@@ -43,6 +45,8 @@ export interface Message extends Omit<LossyMessage, "from"> {
 export interface SendOptions {
   /** Makes the message private to these identities and its sender. It must not be empty. */
   to?: readonly string[];
+  /** Addresses that breakout group, or `*` for all, which needs the `groups` grant. The default is the session's own group. */
+  group?: string;
 }
 
 export interface HistoryOptions {
@@ -68,6 +72,7 @@ interface PendingRead {
 export class Messages {
   readonly #emit: Emit<MessageEvents>;
   readonly #queueInput: (input: Input) => void;
+  readonly #getDefaultGroup: () => string | undefined;
   /** In the order of their queries. */
   readonly #reads: PendingRead[] = [];
   #isEnabled = false;
@@ -80,21 +85,22 @@ export class Messages {
   #lossyFullAt = 0;
 
   /** `queueInput` throws unless the session accepts inputs. */
-  constructor(emit: Emit<MessageEvents>, queueInput: (input: Input) => void) {
+  constructor(emit: Emit<MessageEvents>, queueInput: (input: Input) => void, getDefaultGroup: () => string | undefined) {
+    this.#getDefaultGroup = getDefaultGroup;
     this.#emit = emit;
     this.#queueInput = queueInput;
   }
 
   /** Returns the content of a durable message, or throws. */
   buildContent(topic: string, data: string, options: SendOptions): MessageContent {
-    const content = buildContent(topic, data, options, MAX_CONTENT_BYTES);
+    const content = buildContent(topic, data, options, MAX_CONTENT_BYTES, this.#getDefaultGroup());
     this.assertEnabled();
     return content;
   }
 
   /** Makes the checks of the owner, which would drop the message without a reply. */
   sendLossy(topic: string, data: string, options: SendOptions): boolean {
-    const content = buildContent(topic, data, options, MAX_LOSSY_CONTENT_BYTES);
+    const content = buildContent(topic, data, options, MAX_LOSSY_CONTENT_BYTES, this.#getDefaultGroup());
     this.assertEnabled();
     if (!this.#grantedTopics.some((granted) => granted === topic || granted === "*")) {
       throw new RsfuError({ code: "permission_denied", message: `grants do not allow sending on topic ${topic}` });
@@ -141,8 +147,8 @@ export class Messages {
     if (effect.type === "applied" && effect.event.type === "message") {
       this.#emit("message", toMessage(effect.event.message));
     } else if (effect.type === "lossyReceived") {
-      const { from = "", topic, data, to } = effect.message;
-      this.#emit("lossyMessage", { from, topic, data, to });
+      const { from = "", topic, data, to, group } = effect.message;
+      this.#emit("lossyMessage", { from, topic, data, to, group });
     } else if (effect.type === "historyRead") {
       this.#reads.shift()?.resolve(effect.page);
     }
@@ -169,21 +175,30 @@ export class Messages {
     if (this.#isEnabled) return;
     throw new RsfuError({
       code: "not_finalized",
-      message: "the cluster takes messages and attributes only after `rsfu upgrade finalize`",
+      message: "the cluster takes messages, attributes and groups only after `rsfu upgrade finalize`",
     });
   }
 }
 
-function toMessage({ sequence = 0, from, name = from, time_unix_ms: unixMs = 0, topic, data, to }: MessageInfo): Message {
-  return { sequence, from, name, time: new Date(unixMs), topic, data, to };
+function toMessage({ sequence = 0, from, name = from, time_unix_ms: unixMs = 0, topic, data, to, group }: MessageInfo): Message {
+  return { sequence, from, name, time: new Date(unixMs), topic, data, to, group };
 }
 
 /** Refuses whatever a node would, because a node ends the connection on an invalid message. */
-function buildContent(topic: string, data: string, options: SendOptions, maxBytes: number): MessageContent {
+function buildContent(
+  topic: string,
+  data: string,
+  options: SendOptions,
+  maxBytes: number,
+  defaultGroup?: string,
+): MessageContent {
   assertKey("topic", topic);
   if (typeof data !== "string") throw new TypeError(`data has the type ${typeof data}, expected a string`);
   if (UNPAIRED_SURROGATE.test(data)) throw createInvalidMessageError("data has an unpaired surrogate");
-  const content = { topic, data, to: copyRecipients(options) };
+  const to = copyRecipients(options);
+  if (options.group !== undefined) assertGroup(options.group);
+  if (to && options.group) throw createInvalidMessageError("message has both to and group, expected at most one");
+  const content = { topic, data, to, group: to ? undefined : (options.group ?? defaultGroup) };
   const byteCount = countBytes(content);
   if (byteCount > maxBytes) {
     const message = `topic, data and to have ${byteCount} bytes together, the limit is ${maxBytes}`;
@@ -194,8 +209,12 @@ function buildContent(topic: string, data: string, options: SendOptions, maxByte
 
 /** Refuses every form of `options` that looks private but names nobody, because everyone would receive the message. */
 function copyRecipients(options: SendOptions): string[] | undefined {
-  if (typeof options !== "object" || Array.isArray(options) || Object.keys(options).some((key) => key !== "to")) {
-    throw new TypeError("options must be an object with no other property than to");
+  if (
+    typeof options !== "object" ||
+    Array.isArray(options) ||
+    Object.keys(options).some((key) => key !== "to" && key !== "group")
+  ) {
+    throw new TypeError("options must be an object with no other properties than to and group");
   }
   if (options.to === undefined) return undefined;
   if (!Array.isArray(options.to)) throw new TypeError(`to has the type ${typeof options.to}, expected an array of identities`);

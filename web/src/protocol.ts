@@ -25,6 +25,7 @@ export type RoomEvent = Pick<RoomEventFields, "sequence" | "epoch" | "identity" 
     | Variant<RoomEventFields, "type", "message", "message">
     | Variant<RoomEventFields, "type", "attributes", "attributes">
     | Variant<RoomEventFields, "type", "recording", never, "recording">
+    | Variant<RoomEventFields, "type", "groups", never, "group_changes">
     // This takes the sequence of an event that is not for the receiver.
     | Variant<RoomEventFields, "type", "skipped">
     | Variant<RoomEventFields, "type", "unpublished", "track_id", "reason">
@@ -36,6 +37,7 @@ export type Change =
   | Variant<RequestFields, "action", "unpublish" | "mute" | "unmute" | "subscribe" | "unsubscribe", "track_id">
   | Variant<RequestFields, "action", "send", "message">
   | Variant<RequestFields, "action", "set_attributes", "attributes">
+  | Variant<RequestFields, "action", "enter_group", "group">
   | Variant<RequestFields, "action", "leave">;
 
 /** `sequence` is set for an unmute: the last event that the client had applied when its user asked. */

@@ -13,6 +13,10 @@ export interface RemoteParticipant extends ParticipantProfile {
   /** Changes when the participant joins again, as after a page reload. */
   readonly sessionId: string;
   readonly presence: Presence;
+  /** The breakout group. It is `main` by default, and `*` while the participant addresses every group. */
+  readonly group: string;
+  /** False while the groups keep the participant's media from this session, whatever its subscriptions are. */
+  readonly receivable: boolean;
   readonly tracks: ReadonlyMap<string, RemoteTrack>;
 }
 

@@ -6,6 +6,7 @@ import type { Emit } from "./emitter.js";
 import { buildPreferences } from "./preferences.js";
 import {
   getMediaKind,
+  MAIN_GROUP,
   type ParticipantInfo,
   type Preferences,
   type Presence,
@@ -13,12 +14,13 @@ import {
   type TrackInfo,
 } from "./protocol.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
+import { canReceive, getGroup } from "./state/groups.js";
 import { isSubscribed, type Roster } from "./state/roster.js";
 
 export interface RoomEvents {
   /** Also emitted for each participant that is in the room at the join. */
   participantJoined: [participant: RemoteParticipant];
-  /** The presence, the name or an attribute has changed, or a new session has replaced the previous one. */
+  /** The presence, the name, an attribute, `group` or `receivable` has changed, or a new session has replaced the previous one. */
   participantUpdated: [participant: RemoteParticipant];
   /** Also emitted for each participant when this session ends, with the reason `local_session_ended`. */
   participantLeft: [participant: RemoteParticipant, reason: string];
@@ -30,6 +32,8 @@ export interface RoomEvents {
   profileChanged: [profile: ParticipantProfile];
   /** Also emitted at the join if the room has any. */
   roomAttributesChanged: [attributes: Attributes];
+  /** This session's own breakout group has changed. Also emitted at the join if it is not `main`. */
+  groupChanged: [group: string];
   /** Also emitted at the join if the room is being recorded. */
   recordingChanged: [isRecording: boolean];
 }
@@ -37,6 +41,8 @@ export interface RoomEvents {
 interface ParticipantHandle extends RemoteParticipant {
   sessionId: string;
   presence: Presence;
+  group: string;
+  receivable: boolean;
   readonly tracks: Map<string, RemoteTrackHandle>;
 }
 
@@ -48,6 +54,9 @@ export class RoomView {
   profile: ParticipantProfile = { name: "", attributes: copyRecord(), attributeSequences: copyRecord() };
   attributes: Attributes = copyRecord();
   isRecording = false;
+  group: string = MAIN_GROUP;
+  /** The group to name in a message without an audience, so that a concurrent assignment cannot give it to another one. */
+  messageGroup?: string;
   readonly #emit: Emit<RoomEvents>;
   readonly #listReceivers: ListReceivers;
   readonly #setPreferences: (preferences: Preferences) => void;
@@ -74,14 +83,16 @@ export class RoomView {
     for (const info of roster.participants.values()) {
       if (info.identity !== localIdentity) this.#reconcileParticipant(info, roster);
     }
-    this.#reconcileRoom(roster);
+    this.#applyGroups(roster);
   }
 
   /** `roster` is the state after `event`. */
   applyEvent(event: RoomEvent, roster: Roster): void {
     const info = roster.participants.get(event.identity);
     const participant = this.participants.get(event.identity);
-    if (event.type === "attributes" || event.type === "recording") {
+    if (event.type === "groups") {
+      this.#applyGroups(roster);
+    } else if (event.type === "attributes" || event.type === "recording") {
       this.#applyAttributeChange(event.type === "attributes" ? Object.keys(event.attributes.participants ?? {}) : [], roster);
     } else if (event.identity === this.#localIdentity) {
       // A subscription change updates another participant's track.
@@ -156,9 +167,9 @@ export class RoomView {
     this.#emit("trackUpdated", track);
   }
 
-  /** A replica that lags may still send a track that the session has unsubscribed from. */
+  /** A replica that lags may still send a track that the session has unsubscribed from, or that is in another group. */
   #routeReceiver(track: RemoteTrackHandle): boolean {
-    return track.setReceivers(track.subscribed ? this.#listReceivers(track.id, track.muted) : []);
+    return track.setReceivers(track.subscribed && track.participant.receivable ? this.#listReceivers(track.id, track.muted) : []);
   }
 
   /** Updates every object before the first listener runs, so that none sees a part of the change. */
@@ -172,12 +183,36 @@ export class RoomView {
     for (const participant of changedParticipants) if (!this.#isClosed) this.#emit("participantUpdated", participant);
   }
 
+  /** Like `#applyAttributeChange`, it updates every object and stops the other groups' media before the first listener runs. */
+  #applyGroups(roster: Roster): void {
+    const changedParticipants = [...this.participants.values()].filter((participant) => {
+      const { group, receivable } = participant;
+      Object.assign(participant, this.#describeGroup(participant.identity, roster));
+      return participant.group !== group || participant.receivable !== receivable;
+    });
+    const changedTracks = changedParticipants
+      .flatMap(({ tracks }) => [...tracks.values()])
+      .filter((track) => this.#routeReceiver(track));
+    this.#reconcileRoom(roster);
+    for (const participant of changedParticipants) if (!this.#isClosed) this.#emit("participantUpdated", participant);
+    for (const track of changedTracks) if (!this.#isClosed) this.#emit("trackUpdated", track);
+  }
+
+  #describeGroup(identity: string, { participants, room }: Roster): Pick<RemoteParticipant, "group" | "receivable"> {
+    const receivable = canReceive(room.groups, participants.get(this.#localIdentity), identity);
+    return { group: getGroup(room.groups, identity), receivable };
+  }
+
   #reconcileRoom({ participants, room }: Roster): void {
+    const previousGroup = this.group;
     const [previousProfile, previousAttributes, wasRecording] = [this.profile, this.attributes, this.isRecording];
     const local = participants.get(this.#localIdentity);
     if (local) this.profile = buildProfile(local);
     this.attributes = copyRecord(room.attributes);
     this.isRecording = room.recording ?? false;
+    this.group = getGroup(room.groups, this.#localIdentity);
+    this.messageGroup = room.groups && !local?.kind ? this.group : undefined;
+    if (!this.#isClosed && previousGroup !== this.group) this.#emit("groupChanged", this.group);
     if (!this.#isClosed && !hasEqualProfile(previousProfile, this.profile)) this.#emit("profileChanged", this.profile);
     if (!this.#isClosed && !hasEqualValues(previousAttributes, this.attributes))
       this.#emit("roomAttributesChanged", this.attributes);
@@ -190,7 +225,7 @@ export class RoomView {
     const profile = buildProfile(info);
     let participant = this.participants.get(identity);
     if (!participant) {
-      participant = { identity, ...profile, sessionId, presence, tracks: new Map() };
+      participant = { identity, ...profile, ...this.#describeGroup(identity, roster), sessionId, presence, tracks: new Map() };
       this.participants.set(identity, participant);
       this.#emit("participantJoined", participant);
     } else if (

@@ -17,6 +17,7 @@ import type { Change, ErrorInfo, Grants, Join, RoomEvent, Welcome } from "./prot
 import { type PublicationEvents, Publications } from "./publications.js";
 import { type ConnectionQuality, type QualityEvents, QualityView } from "./quality.js";
 import { generateRandomId } from "./random.js";
+import { assertGroup } from "./text.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
 import { type RoomEvents, RoomView } from "./room-view.js";
 import { saveMute } from "./saved-mute.js";
@@ -76,7 +77,11 @@ export class Session extends Emitter<SessionEvents> {
     setSources: (sources) => this.#driver?.media.setSources(sources),
     findSender: (trackId) => this.#driver?.media.findSender(trackId),
   });
-  readonly #messages = new Messages(this.emit, (input) => this.#getActiveDriver("send").queueInput(input));
+  readonly #messages = new Messages(
+    this.emit,
+    (input) => this.#getActiveDriver("send").queueInput(input),
+    () => this.#room.messageGroup,
+  );
   readonly #quality = new QualityView(this.emit);
   /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
   readonly #lifetime = new AbortController();
@@ -126,6 +131,11 @@ export class Session extends Emitter<SessionEvents> {
   /** Whether the room has a recorder, connected or not. */
   get isRecording(): boolean {
     return this.#room.isRecording;
+  }
+
+  /** This session's breakout group. It is `main` by default, and `*` while the session addresses every group. */
+  get group(): string {
+    return this.#room.group;
   }
 
   /** Returns the quality of a participant's connection to the room's node. `identity` may be this session's. */
@@ -230,6 +240,14 @@ export class Session extends Emitter<SessionEvents> {
     this.#messages.assertEnabled();
     driver.queueInput({ type: "submit", change: { action: "set_attributes", attributes: buildAttributeChange(updates) } });
     return this.#calls.addCall();
+  }
+
+  /** Moves this session's own participant to `group`, which its grants must list. Only the backend assigns others. */
+  async enterGroup(group: string): Promise<void> {
+    this.#getActiveDriver("enter_group");
+    this.#messages.assertEnabled();
+    assertGroup(group);
+    return this.#submitChange({ action: "enter_group", group });
   }
 
   /**

@@ -2,6 +2,7 @@
 
 import type { OfferReply, Request, RoomEvent } from "./protocol.js";
 
+export const ALL_GROUPS = "*";
 export const ANY_TOPIC = "*";
 export const BYTES_PER_COST_UNIT = 256;
 export const CAPABILITY_AUDIO_COPIES = "audio_copies";
@@ -17,6 +18,9 @@ export const DEFAULT_RESUME_WINDOW_MS = 30000;
 export const EARLY_SUBPROTOCOL = "rsfu.v1.early";
 export const HELLO_HEARTBEAT_INTERVAL_MS = 500;
 export const LOSSY_RATE = 150;
+export const MAIN_GROUP = "main";
+export const MAX_ASSIGNED_IDENTITIES = 512;
+export const MAX_ASSIGNMENT_BYTES = 32768;
 export const MAX_ATTRIBUTE_CHANGE_BYTES = 32768;
 export const MAX_ATTRIBUTE_CHANGE_KEYS = 512;
 export const MAX_ATTRIBUTE_GRANT_BYTES = 256;
@@ -101,6 +105,7 @@ export interface RequestFields {
   track?: TrackInfo;
   message?: MessageContent;
   attributes?: AttributeChange;
+  group?: string;
   failure?: RecordingFailure;
   track_id?: string;
   sequence?: number;
@@ -130,6 +135,7 @@ export interface MessageContent {
   topic: string;
   data: string;
   to?: string[];
+  group?: string;
 }
 
 export interface HistoryQuery {
@@ -182,6 +188,7 @@ export interface RoomEventFields {
   message?: MessageInfo;
   attributes?: AttributeChange;
   recording?: boolean;
+  group_changes?: GroupChange[];
   track_id?: string;
 }
 
@@ -227,6 +234,7 @@ export interface MessageInfo {
   topic: string;
   data: string;
   to?: string[];
+  group?: string;
 }
 
 export interface HistoryPage {
@@ -270,7 +278,7 @@ export interface Offer {
   tracks?: Record<string, string>;
 }
 
-export type Action = "leave" | "mute" | "publish" | "send" | "set_attributes" | "subscribe" | "unmute" | "unpublish" | "unsubscribe";
+export type Action = "enter_group" | "leave" | "mute" | "publish" | "send" | "set_attributes" | "subscribe" | "unmute" | "unpublish" | "unsubscribe";
 
 export interface TrackInfo {
   id: string;
@@ -314,6 +322,7 @@ export interface Grants {
   subscribe?: boolean;
   send?: string[];
   attributes?: AttributeGrants;
+  groups?: string[];
 }
 
 export interface NodeInfo {
@@ -344,6 +353,7 @@ export interface RoomInfo {
   started_at_unix_ms?: number;
   recording?: boolean;
   attributes?: AttributeValues;
+  groups?: Groups;
 }
 
 export interface ICEServer {
@@ -352,13 +362,19 @@ export interface ICEServer {
   credential: string;
 }
 
-export type EventType = "attributes" | "codec_fallback" | "grants_changed" | "joined" | "left" | "message" | "moderator_muted" | "muted" | "presence" | "published" | "recording" | "replaced" | "skipped" | "subscribed" | "unmuted" | "unpublished" | "unsubscribed";
+export type EventType = "attributes" | "codec_fallback" | "grants_changed" | "groups" | "joined" | "left" | "message" | "moderator_muted" | "muted" | "presence" | "published" | "recording" | "replaced" | "skipped" | "subscribed" | "unmuted" | "unpublished" | "unsubscribed";
 
 export type ErrorCode = string;
 
 export type Presence = "connected" | "reconnecting";
 
 export type TrackKind = "audio" | "screen" | "screen_audio" | "video";
+
+export interface GroupChange {
+  identity: string;
+  group: string;
+  previous_group: string;
+}
 
 export interface Continuation {
   transport_id: number;
@@ -386,6 +402,8 @@ export interface AttributeGrants {
 }
 
 export type ParticipantKind = "hidden" | "recorder";
+
+export type Groups = Record<string, string>;
 
 export type QualityLevel = "fair" | "good" | "poor";
 

@@ -11,7 +11,7 @@ import (
 func EncodeMessage(message *protocol.Message) *roompb.Message {
 	return &roompb.Message{
 		Sequence: message.Sequence, From: message.From, Name: message.Name, TimeUnixMs: message.TimeUnixMs,
-		Topic: message.Topic, Data: message.Data, To: message.To,
+		Topic: message.Topic, Data: message.Data, To: message.To, Group: message.Group,
 	}
 }
 
@@ -19,7 +19,7 @@ func EncodeMessage(message *protocol.Message) *roompb.Message {
 func DecodeMessage(stored *roompb.Message) *protocol.Message {
 	return &protocol.Message{
 		Sequence: stored.Sequence, From: stored.From, Name: stored.Name, TimeUnixMs: stored.TimeUnixMs,
-		MessageContent: protocol.MessageContent{Topic: stored.Topic, Data: stored.Data, To: stored.To},
+		MessageContent: protocol.MessageContent{Topic: stored.Topic, Data: stored.Data, To: stored.To, Group: stored.Group},
 	}
 }
 

@@ -59,7 +59,7 @@ type span struct {
 
 // CountBytes returns what message counts toward MaxHistoryBytes.
 func CountBytes(message *protocol.Message) int {
-	return metadataBytes + len(message.From) + len(message.Name) + message.CountBytes()
+	return metadataBytes + len(message.From) + len(message.Name) + len(message.Group) + message.CountBytes()
 }
 
 // IsEmpty reports whether h retains no message.

@@ -12,14 +12,18 @@ const (
 	// would look like silence.
 	maxFrameBytes    = 32 << 10
 	maxFrameElements = 256
+	// groupChangeBytes is the JSON of a protocol.GroupChange with names of a usual length.
+	groupChangeBytes = 128
 )
 
 // Reader is someone to whom messages and events may be shown. Every path from the log, the history or a sender to a
 // reader asks MayRead or RedactEvents.
 type Reader struct {
 	Identity string
-	// After hides the durable messages and the attribute changes up to that sequence.
+	// After hides the durable messages, and the changes of attributes and groups, up to that sequence.
 	After uint64
+	// Group is the breakout group that Identity is in now. A hidden participant has none, and reads every group.
+	Group string
 	// IsBackend tells that the reader is the application's backend, which reads private messages too.
 	IsBackend bool
 	// SkipsMessages tells that the client lacks protocol.CapabilityMessages.
@@ -31,33 +35,57 @@ func (r Reader) MayRead(message *protocol.Message) bool {
 	if r.SkipsMessages || message.Sequence != 0 && message.Sequence <= r.After {
 		return false
 	}
-	return r.IsBackend || message.To == nil || message.From == r.Identity || slices.Contains(message.To, r.Identity)
+	if message.To != nil {
+		return r.IsBackend || message.From == r.Identity || slices.Contains(message.To, r.Identity)
+	}
+	return message.Group == "" || r.Group == "" || message.Group == protocol.GetReceivedGroup(r.Group) || message.From == r.Identity
 }
 
-// RedactEvents returns events as r may see them. If that changes none it returns the same slice, so that all such
-// readers share one encoding.
+// RedactEvents returns events as r may see them. They must end with the room's last event, because each message is judged
+// by the group that r was in at its sequence. If that changes none it returns the same slice, so that all such readers
+// share one encoding.
 func (r Reader) RedactEvents(events []protocol.Event) []protocol.Event {
-	if !slices.ContainsFunc(events, func(event protocol.Event) bool { return !r.mayReadContent(event) || !r.mayKnowIdentity(event) }) {
+	var redacted []protocol.Event
+	for index, event := range slices.Backward(events) {
+		if !r.mayReadContent(event) || !r.mayKnowIdentity(event) {
+			if redacted == nil {
+				redacted = slices.Clone(events)
+			}
+			redacted[index] = r.redactEvent(event)
+		}
+		r.Group = r.getGroupBefore(event)
+	}
+	if redacted == nil {
 		return events
 	}
-	redacted := slices.Clone(events)
-	for index, event := range events {
-		switch hasData := event.Message != nil || event.Attributes != nil; {
-		case !r.mayReadContent(event) || !r.mayKnowIdentity(event) && !hasData:
-			redacted[index] = protocol.Event{Sequence: event.Sequence, Epoch: event.Epoch, Type: protocol.EventSkipped}
-		case !r.mayKnowIdentity(event):
-			// The data of a hidden participant looks like the backend's.
-			redacted[index].Identity, redacted[index].RequestID, redacted[index].IsHidden = "", 0, false
+	return redacted
+}
+
+// redactEvent returns the replacement of an event whose content or identity r may not see.
+func (r Reader) redactEvent(event protocol.Event) protocol.Event {
+	if hasData := event.Message != nil || event.Attributes != nil; !hasData || !r.mayReadContent(event) {
+		return protocol.Event{Sequence: event.Sequence, Epoch: event.Epoch, Type: protocol.EventSkipped}
+	}
+	// The data of a hidden participant looks like the backend's.
+	event.Identity, event.RequestID, event.IsHidden = "", 0, false
+	return event
+}
+
+// getGroupBefore returns the Group that r had before event, given that it has its current one after event.
+func (r Reader) getGroupBefore(event protocol.Event) string {
+	for _, change := range event.GroupChanges {
+		if change.Identity == r.Identity && r.Group != "" {
+			return change.PreviousGroup
 		}
 	}
-	return redacted
+	return r.Group
 }
 
 func (r Reader) mayReadContent(event protocol.Event) bool {
 	switch {
 	case event.Message != nil:
 		return r.MayRead(event.Message)
-	case event.Attributes != nil:
+	case event.Attributes != nil, event.Type == protocol.EventGroups:
 		return event.Sequence > r.After
 	default:
 		return true
@@ -89,6 +117,8 @@ func SplitEvents(events []protocol.Event) iter.Seq[[]protocol.Event] {
 			return CountBytes(event.Message)
 		case event.Attributes != nil:
 			return event.Attributes.GetCost() * protocol.BytesPerCostUnit
+		case event.GroupChanges != nil:
+			return len(event.GroupChanges) * groupChangeBytes
 		case event.Participant != nil:
 			return event.Participant.Attributes.CountBytes()
 		default:

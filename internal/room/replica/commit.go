@@ -129,11 +129,7 @@ func (w *writer) publishCommit(saved *write) {
 	w.log.appendCommit(saved.commit, events)
 	w.outbox.Append(saved.batch.Batch.Webhooks())
 	for _, session := range w.replica.sessions {
-		visibleCount := uint64(len(events))
-		if ended, hasEnded := w.replica.state.FindEndedSession(session.hash); hasEnded {
-			visibleCount -= w.replica.state.Sequence - ended.LastSequence
-		}
-		w.replica.sendEvents(session, events[:visibleCount])
+		w.replica.sendEvents(session, events)
 	}
 	for _, command := range saved.commands {
 		if command.outcome != nil {

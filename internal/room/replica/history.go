@@ -49,7 +49,7 @@ func (h *historyServer) startReads() {
 		}
 		if queries := &session.connection.history; queries.waiting != nil && !queries.isRunning && h.limiter.Spend(session.identity, 1, r.now) == nil {
 			r.effects.HistoryReads = append(r.effects.HistoryReads, HistoryRead{Connection: session.connection.id, Scan: messages.Scan{
-				Room: r.config.Room, History: r.state.History.Expire(r.now), Epoch: r.position.Epoch, Reader: session.getReader(), Query: *queries.waiting,
+				Room: r.config.Room, History: r.state.History.Expire(r.now), Epoch: r.position.Epoch, Reader: r.getReader(session), Query: *queries.waiting,
 			}})
 			*queries, h.nextIndex = historyQueries{isRunning: true}, index+1
 		}

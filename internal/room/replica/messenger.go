@@ -14,6 +14,8 @@ const (
 	// it is left to moderation and the other changes, which therefore never wait for more than one batch of messages.
 	maxRecordsBeforeMessage = maxBatchRecords * 3 / 4
 	maxBatchMessageBytes    = 32 << 10
+	// A batch takes no further assignment from maxBatchGroupChanges on, which bounds its size.
+	maxBatchGroupChanges = 64
 	// backendIdentity queues and limits the backend's messages apart from its moderation. No participant can have it.
 	backendIdentity = "\x00backend"
 	// minBackendCost limits the backend to 25 messages a second, so that the room's last 1,000 idempotency keys cover
@@ -75,8 +77,11 @@ func (c command) describeData() (kind DataKind, cost int) {
 	}
 }
 
-// needsLaterBatch reports whether c carries data for which batch has no space.
+// needsLaterBatch reports whether c carries data or changes of groups for which batch has no space.
 func (c command) needsLaterBatch(batch *room.BatchBuilder) bool {
+	if c.changesGroups() {
+		return batch.GroupChangeCount >= maxBatchGroupChanges
+	}
 	return c.carriesData() && (len(batch.Batch.Records) >= maxRecordsBeforeMessage || batch.DataByteCount >= maxBatchMessageBytes)
 }
 
@@ -107,17 +112,20 @@ func (m *messenger) reportResult(kind DataKind, rejection *protocol.Error) {
 	m.replica.effects.MessageResults = append(m.replica.effects.MessageResults, result)
 }
 
-// relayLossy drops a message that its sender's grants or rate do not allow.
+// relayLossy drops a message that its sender's grants, group or rate do not allow.
 func (m *messenger) relayLossy(sender *session, content protocol.MessageContent) {
 	r := m.replica
 	if stored, _ := r.state.FindSession(sender.hash); !stored.Grants.CanSend(content.Topic) {
 		m.reportResult(DataLossy, &protocol.Error{Code: protocol.CodePermissionDenied})
 		return
 	}
-	rejection := m.lossyLimiter.Spend(sender.identity, content.GetCost(), r.now)
+	message, rejection := r.state.BuildMessage(sender.identity, content)
 	if rejection == nil {
-		from, _ := r.state.DescribeSender(sender.identity)
-		m.lossy = append(m.lossy, &protocol.Message{From: from, MessageContent: content})
+		rejection = m.lossyLimiter.Spend(sender.identity, content.GetCost(), r.now)
+	}
+	if rejection == nil {
+		message.Name = ""
+		m.lossy = append(m.lossy, message)
 	}
 	m.reportResult(DataLossy, rejection)
 }
@@ -131,7 +139,7 @@ func (m *messenger) flushLossyIfDue() {
 	}
 }
 
-// flushLossy must precede the events of a commit, so that no message follows its sender's ban or reaches a later session.
+// flushLossy must precede the events of a commit, so that no message follows its sender's ban, or reaches a later session or a later member of its group.
 func (m *messenger) flushLossy() {
 	if len(m.lossy) == 0 {
 		return
@@ -142,7 +150,7 @@ func (m *messenger) flushLossy() {
 		if session.transport != nil {
 			linkLimit = session.transport.linkLimit
 		}
-		if selected := session.getReader().SelectLossy(m.lossy); len(selected) > 0 && session.lossyBudget.Spend(selected, linkLimit, r.uptime) {
+		if selected := r.getReader(session).SelectLossy(m.lossy); len(selected) > 0 && session.lossyBudget.Spend(selected, linkLimit, r.uptime) {
 			// This leaves connection.sentAt, because the driver may drop the message.
 			r.sendMessage(session.connection.id, protocol.ServerMessage{Lossy: selected})
 		}
@@ -151,8 +159,12 @@ func (m *messenger) flushLossy() {
 }
 
 // getReader returns a reader of nothing if s has no connection.
-func (s *session) getReader() messages.Reader {
-	return messages.Reader{Identity: s.identity, After: s.closedThrough, SkipsMessages: s.connection == nil || !s.connection.takesMessages}
+func (r *Replica) getReader(s *session) messages.Reader {
+	reader := messages.Reader{Identity: s.identity, After: s.closedThrough, SkipsMessages: s.connection == nil || !s.connection.takesMessages}
+	if !s.isHidden {
+		reader.Group = r.state.Room.Groups.GetGroup(s.identity)
+	}
+	return reader
 }
 
 // addHistoryChanges completes the commit of batch, which follows previous. It must precede the encoding of the batch.

@@ -66,11 +66,13 @@ func (r *Replica) sendQualityIfDue(session *session) {
 	}
 }
 
-// listVisibleQuality tells a session that may not receive the room's media only of itself, and nobody of a hidden participant.
+// listVisibleQuality tells a session that may not receive the room's media only of itself, and nobody of a hidden
+// participant or of another group.
 func (r *Replica) listVisibleQuality(session *session) []protocol.ParticipantQuality {
 	stored, isLive := r.state.FindSession(session.hash)
 	return slices.DeleteFunc(slices.Clone(r.quality.entries), func(entry protocol.ParticipantQuality) bool {
 		participant, isPresent := r.state.FindParticipant(entry.Identity)
-		return entry.Identity != session.identity && (!isLive || !stored.Grants.Subscribe || !isPresent || participant.Kind.IsHidden())
+		return entry.Identity != session.identity && (!isLive || !stored.Grants.Subscribe || !isPresent || participant.Kind.IsHidden()) ||
+			!r.isInAudience(session, entry.Identity)
 	})
 }

@@ -33,12 +33,16 @@ func (c command) changesTracks() bool {
 	return c.join != nil || c.request != nil && (c.request.Action == protocol.ActionPublish || c.request.Action == protocol.ActionUnpublish)
 }
 
+func (c command) changesGroups() bool {
+	return c.request != nil && c.request.Action == protocol.ActionEnterGroup || c.moderation != nil && c.moderation.Command.Action.ChangesGroups()
+}
+
 // addsStream reports whether c may start a stream if it is applied to state.
 func (c command) addsStream(state room.State) bool {
 	if c.moderation != nil {
-		return state.WouldSubscribe(c.moderation.Command)
+		return state.WouldSubscribe(c.moderation.Command) || c.changesGroups() && !state.HasReceipt(c.moderation.Command.IdempotencyKey)
 	}
-	return c.request != nil && (c.request.Action == protocol.ActionPublish || c.request.Action == protocol.ActionSubscribe)
+	return c.changesGroups() || c.request != nil && (c.request.Action == protocol.ActionPublish || c.request.Action == protocol.ActionSubscribe)
 }
 
 func (w *writer) handleRequest(session *session, request protocol.Request) {

@@ -24,7 +24,7 @@ var (
 )
 
 // The cost of a change, in units of Config.ChangeRate, follows the work that it causes for the other
-// participants. A join or a publication makes all of them renegotiate.
+// participants. A join, a publication or a change of group makes all of them renegotiate.
 const (
 	joinCost        = 25
 	publicationCost = 10
@@ -38,7 +38,7 @@ func getRequestCost(action protocol.Action, outcome protocol.Outcome) int {
 		return minimumCost
 	}
 	switch action {
-	case protocol.ActionPublish, protocol.ActionUnpublish:
+	case protocol.ActionPublish, protocol.ActionUnpublish, protocol.ActionEnterGroup:
 		return publicationCost
 	case protocol.ActionMute, protocol.ActionUnmute:
 		return muteCost

@@ -69,6 +69,8 @@ type Replica struct {
 	ownerLimits LinkLimits
 	// speakers is immutable, because messages share it.
 	speakers []string
+	// announcedGroups are the groups by which speakers and quality were last filtered.
+	announcedGroups protocol.Groups
 	// mergesOffersAt is the uptime from which a replica that is not active may delay offers again.
 	mergesOffersAt time.Duration
 	// isStopped makes the replica refuse every input but MediaReceived. It may keep sessions until lingerDeadline.

@@ -24,8 +24,13 @@ func (r *Replica) sendToSession(session *session, message protocol.ServerMessage
 	}
 }
 
+// sendEvents takes events that end with the room's last one. It omits those after the end of session.
 func (r *Replica) sendEvents(session *session, events []protocol.Event) {
-	for chunk := range messages.SplitEvents(session.getReader().RedactEvents(events)) {
+	visibleCount := uint64(len(events))
+	if ended, hasEnded := r.state.FindEndedSession(session.hash); hasEnded {
+		visibleCount -= r.state.Sequence - ended.LastSequence
+	}
+	for chunk := range messages.SplitEvents(r.getReader(session).RedactEvents(events)[:visibleCount]) {
 		r.sendToSession(session, protocol.ServerMessage{Events: chunk})
 	}
 }

@@ -26,6 +26,7 @@ const (
 type session struct {
 	hash     room.SecretHash
 	identity string
+	isHidden bool
 	joinedAt time.Time
 	// knownSince is when this Replica learned of the session. Unlike joinedAt, it is on this node's monotonic clock.
 	knownSince time.Time
@@ -104,6 +105,7 @@ func (r *Replica) findSession(hash room.SecretHash) *session {
 
 // reconcileSessions makes the volatile sessions those of the state. A new one needs no event up to appliedSequence.
 func (r *Replica) reconcileSessions(appliedSequence uint64) {
+	defer r.followGroups()
 	r.sessions = slices.DeleteFunc(r.sessions, func(session *session) bool {
 		_, isLive := r.state.FindSession(session.hash)
 		if !isLive {
@@ -118,9 +120,11 @@ func (r *Replica) reconcileSessions(appliedSequence uint64) {
 	for _, stored := range r.state.Sessions() {
 		if r.findSession(stored.SecretHash) == nil {
 			r.lastSessionNumber++
+			participant, _ := r.state.FindParticipant(stored.Identity)
 			r.sessions = append(r.sessions, &session{
 				hash: stored.SecretHash, identity: stored.Identity, joinedAt: stored.JoinedAt, knownSince: r.now, number: r.lastSessionNumber,
 				appliedSequence: appliedSequence, closedThrough: r.state.History.ClosedThrough, ownerState: ownerState{lastQueuedID: stored.LastRequestID()},
+				isHidden: participant.Kind.IsHidden(),
 			})
 		}
 	}

@@ -22,7 +22,7 @@ func (input Speakers) applyTo(r *Replica) {
 	}
 }
 
-// sendSpeakers tells nothing to a session that may not hear the room.
+// sendSpeakers names only those whom the grants and the group of session let it hear.
 func (r *Replica) sendSpeakers(session *session) {
 	if session.connection == nil || !session.connection.takesSpeakers {
 		return
@@ -30,6 +30,8 @@ func (r *Replica) sendSpeakers(session *session) {
 	speakers := r.speakers
 	if stored, isLive := r.state.FindSession(session.hash); !isLive || !stored.Grants.Subscribe {
 		speakers = nil
+	} else if len(r.state.Room.Groups) > 0 {
+		speakers = slices.DeleteFunc(slices.Clone(speakers), func(speaker string) bool { return !r.isInAudience(session, speaker) })
 	}
 	if !slices.Equal(speakers, session.connection.sentSpeakers) {
 		session.connection.sentSpeakers = speakers

@@ -259,6 +259,7 @@ type Event struct {
 	Hidden        bool             `protobuf:"varint,31,opt,name=hidden,proto3" json:"hidden,omitempty"`
 	Attributes    *AttributeChange `protobuf:"bytes,32,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Recording     bool             `protobuf:"varint,33,opt,name=recording,proto3" json:"recording,omitempty"`
+	GroupChanges  []*GroupChange   `protobuf:"bytes,34,rep,name=group_changes,json=groupChanges,proto3" json:"group_changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -405,6 +406,73 @@ func (x *Event) GetRecording() bool {
 	return false
 }
 
+func (x *Event) GetGroupChanges() []*GroupChange {
+	if x != nil {
+		return x.GroupChanges
+	}
+	return nil
+}
+
+type GroupChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
+	Group         string                 `protobuf:"bytes,2,opt,name=group,proto3" json:"group,omitempty"`
+	PreviousGroup string                 `protobuf:"bytes,3,opt,name=previous_group,json=previousGroup,proto3" json:"previous_group,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupChange) Reset() {
+	*x = GroupChange{}
+	mi := &file_room_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupChange) ProtoMessage() {}
+
+func (x *GroupChange) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupChange.ProtoReflect.Descriptor instead.
+func (*GroupChange) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GroupChange) GetIdentity() string {
+	if x != nil {
+		return x.Identity
+	}
+	return ""
+}
+
+func (x *GroupChange) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
+func (x *GroupChange) GetPreviousGroup() string {
+	if x != nil {
+		return x.PreviousGroup
+	}
+	return ""
+}
+
 type Rejection struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -415,7 +483,7 @@ type Rejection struct {
 
 func (x *Rejection) Reset() {
 	*x = Rejection{}
-	mi := &file_room_proto_msgTypes[3]
+	mi := &file_room_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +495,7 @@ func (x *Rejection) String() string {
 func (*Rejection) ProtoMessage() {}
 
 func (x *Rejection) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[3]
+	mi := &file_room_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +508,7 @@ func (x *Rejection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rejection.ProtoReflect.Descriptor instead.
 func (*Rejection) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{3}
+	return file_room_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Rejection) GetIdentity() string {
@@ -472,24 +540,27 @@ type Snapshot struct {
 	LastWebhook    uint64          `protobuf:"varint,9,opt,name=last_webhook,json=lastWebhook,proto3" json:"last_webhook,omitempty"`
 	DeliveryCursor uint64          `protobuf:"varint,10,opt,name=delivery_cursor,json=deliveryCursor,proto3" json:"delivery_cursor,omitempty"`
 	// Format 3.
-	History                *History          `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
-	MessageReceipts        []*Receipt        `protobuf:"bytes,31,rep,name=message_receipts,json=messageReceipts,proto3" json:"message_receipts,omitempty"`
-	Attributes             map[string]string `protobuf:"bytes,32,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	AttributesExpireUnixMs int64             `protobuf:"varint,33,opt,name=attributes_expire_unix_ms,json=attributesExpireUnixMs,proto3" json:"attributes_expire_unix_ms,omitempty"`
-	Recording              bool              `protobuf:"varint,34,opt,name=recording,proto3" json:"recording,omitempty"`
-	HasRecordingToken      bool              `protobuf:"varint,35,opt,name=has_recording_token,json=hasRecordingToken,proto3" json:"has_recording_token,omitempty"`
-	RecordingChoice        *RecordingChoice  `protobuf:"bytes,36,opt,name=recording_choice,json=recordingChoice,proto3" json:"recording_choice,omitempty"`
+	History         *History          `protobuf:"bytes,30,opt,name=history,proto3" json:"history,omitempty"`
+	MessageReceipts []*Receipt        `protobuf:"bytes,31,rep,name=message_receipts,json=messageReceipts,proto3" json:"message_receipts,omitempty"`
+	Attributes      map[string]string `protobuf:"bytes,32,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// When an empty room forgets its attributes and groups.
+	RoomInfoExpiresUnixMs int64            `protobuf:"varint,33,opt,name=room_info_expires_unix_ms,json=roomInfoExpiresUnixMs,proto3" json:"room_info_expires_unix_ms,omitempty"`
+	Recording             bool             `protobuf:"varint,34,opt,name=recording,proto3" json:"recording,omitempty"`
+	HasRecordingToken     bool             `protobuf:"varint,35,opt,name=has_recording_token,json=hasRecordingToken,proto3" json:"has_recording_token,omitempty"`
+	RecordingChoice       *RecordingChoice `protobuf:"bytes,36,opt,name=recording_choice,json=recordingChoice,proto3" json:"recording_choice,omitempty"`
 	// A large Snapshot, compressed with gzip. The only other field is then format_version.
 	Compressed []byte `protobuf:"bytes,37,opt,name=compressed,proto3" json:"compressed,omitempty"`
 	// If a reader has erased this, the join of the oldest session takes its place.
 	StartedUnixMs int64 `protobuf:"varint,38,opt,name=started_unix_ms,json=startedUnixMs,proto3" json:"started_unix_ms,omitempty"`
+	// The group of each identity that is not in the main one.
+	Groups        map[string]string `protobuf:"bytes,39,rep,name=groups,proto3" json:"groups,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_room_proto_msgTypes[4]
+	mi := &file_room_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +572,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[4]
+	mi := &file_room_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +585,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{4}
+	return file_room_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetFormatVersion() uint32 {
@@ -608,9 +679,9 @@ func (x *Snapshot) GetAttributes() map[string]string {
 	return nil
 }
 
-func (x *Snapshot) GetAttributesExpireUnixMs() int64 {
+func (x *Snapshot) GetRoomInfoExpiresUnixMs() int64 {
 	if x != nil {
-		return x.AttributesExpireUnixMs
+		return x.RoomInfoExpiresUnixMs
 	}
 	return 0
 }
@@ -650,6 +721,13 @@ func (x *Snapshot) GetStartedUnixMs() int64 {
 	return 0
 }
 
+func (x *Snapshot) GetGroups() map[string]string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type Session struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Participant *Participant           `protobuf:"bytes,1,opt,name=participant,proto3" json:"participant,omitempty"`
@@ -664,7 +742,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_room_proto_msgTypes[5]
+	mi := &file_room_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +754,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[5]
+	mi := &file_room_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +767,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{5}
+	return file_room_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Session) GetParticipant() *Participant {
@@ -738,7 +816,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_room_proto_msgTypes[6]
+	mi := &file_room_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +828,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[6]
+	mi := &file_room_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +841,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{6}
+	return file_room_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Participant) GetIdentity() string {
@@ -843,7 +921,7 @@ type Track struct {
 
 func (x *Track) Reset() {
 	*x = Track{}
-	mi := &file_room_proto_msgTypes[7]
+	mi := &file_room_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -855,7 +933,7 @@ func (x *Track) String() string {
 func (*Track) ProtoMessage() {}
 
 func (x *Track) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[7]
+	mi := &file_room_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -868,7 +946,7 @@ func (x *Track) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Track.ProtoReflect.Descriptor instead.
 func (*Track) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{7}
+	return file_room_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Track) GetId() string {
@@ -918,6 +996,7 @@ type Credentials struct {
 	// A reader that erases these only withdraws the grants.
 	SendTopics      []string         `protobuf:"bytes,30,rep,name=send_topics,json=sendTopics,proto3" json:"send_topics,omitempty"`
 	AttributeGrants *AttributeGrants `protobuf:"bytes,31,opt,name=attribute_grants,json=attributeGrants,proto3" json:"attribute_grants,omitempty"`
+	GroupGrants     []string         `protobuf:"bytes,33,rep,name=group_grants,json=groupGrants,proto3" json:"group_grants,omitempty"`
 	// Format 3.
 	RequestsRecording bool `protobuf:"varint,32,opt,name=requests_recording,json=requestsRecording,proto3" json:"requests_recording,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -926,7 +1005,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_room_proto_msgTypes[8]
+	mi := &file_room_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -938,7 +1017,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[8]
+	mi := &file_room_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -951,7 +1030,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{8}
+	return file_room_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -1017,6 +1096,13 @@ func (x *Credentials) GetAttributeGrants() *AttributeGrants {
 	return nil
 }
 
+func (x *Credentials) GetGroupGrants() []string {
+	if x != nil {
+		return x.GroupGrants
+	}
+	return nil
+}
+
 func (x *Credentials) GetRequestsRecording() bool {
 	if x != nil {
 		return x.RequestsRecording
@@ -1036,7 +1122,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_room_proto_msgTypes[9]
+	mi := &file_room_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1134,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[9]
+	mi := &file_room_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1147,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{9}
+	return file_room_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Outcome) GetRequestId() uint64 {
@@ -1108,7 +1194,7 @@ type EndedSession struct {
 
 func (x *EndedSession) Reset() {
 	*x = EndedSession{}
-	mi := &file_room_proto_msgTypes[10]
+	mi := &file_room_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1206,7 @@ func (x *EndedSession) String() string {
 func (*EndedSession) ProtoMessage() {}
 
 func (x *EndedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[10]
+	mi := &file_room_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1219,7 @@ func (x *EndedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedSession.ProtoReflect.Descriptor instead.
 func (*EndedSession) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{10}
+	return file_room_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *EndedSession) GetSecretHash() []byte {
@@ -1196,7 +1282,7 @@ type FutureToken struct {
 
 func (x *FutureToken) Reset() {
 	*x = FutureToken{}
-	mi := &file_room_proto_msgTypes[11]
+	mi := &file_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1294,7 @@ func (x *FutureToken) String() string {
 func (*FutureToken) ProtoMessage() {}
 
 func (x *FutureToken) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[11]
+	mi := &file_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1307,7 @@ func (x *FutureToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FutureToken.ProtoReflect.Descriptor instead.
 func (*FutureToken) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{11}
+	return file_room_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *FutureToken) GetIdentityDigest() []byte {
@@ -1244,13 +1330,14 @@ type Grants struct {
 	Subscribe     bool                   `protobuf:"varint,2,opt,name=subscribe,proto3" json:"subscribe,omitempty"`
 	SendTopics    []string               `protobuf:"bytes,30,rep,name=send_topics,json=sendTopics,proto3" json:"send_topics,omitempty"`
 	Attributes    *AttributeGrants       `protobuf:"bytes,31,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Groups        []string               `protobuf:"bytes,32,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_room_proto_msgTypes[12]
+	mi := &file_room_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1262,7 +1349,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[12]
+	mi := &file_room_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1275,7 +1362,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{12}
+	return file_room_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grants) GetPublishKinds() []string {
@@ -1306,6 +1393,13 @@ func (x *Grants) GetAttributes() *AttributeGrants {
 	return nil
 }
 
+func (x *Grants) GetGroups() []string {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
 type AttributeGrants struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Own           []string               `protobuf:"bytes,1,rep,name=own,proto3" json:"own,omitempty"`
@@ -1317,7 +1411,7 @@ type AttributeGrants struct {
 
 func (x *AttributeGrants) Reset() {
 	*x = AttributeGrants{}
-	mi := &file_room_proto_msgTypes[13]
+	mi := &file_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1423,7 @@ func (x *AttributeGrants) String() string {
 func (*AttributeGrants) ProtoMessage() {}
 
 func (x *AttributeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[13]
+	mi := &file_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1436,7 @@ func (x *AttributeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeGrants.ProtoReflect.Descriptor instead.
 func (*AttributeGrants) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{13}
+	return file_room_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AttributeGrants) GetOwn() []string {
@@ -1376,7 +1470,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_room_proto_msgTypes[14]
+	mi := &file_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1388,7 +1482,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[14]
+	mi := &file_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1401,7 +1495,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{14}
+	return file_room_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *AttributeChange) GetRoom() map[string]string {
@@ -1428,7 +1522,7 @@ type ParticipantAttributes struct {
 
 func (x *ParticipantAttributes) Reset() {
 	*x = ParticipantAttributes{}
-	mi := &file_room_proto_msgTypes[15]
+	mi := &file_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1440,7 +1534,7 @@ func (x *ParticipantAttributes) String() string {
 func (*ParticipantAttributes) ProtoMessage() {}
 
 func (x *ParticipantAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[15]
+	mi := &file_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1453,7 +1547,7 @@ func (x *ParticipantAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantAttributes.ProtoReflect.Descriptor instead.
 func (*ParticipantAttributes) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{15}
+	return file_room_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ParticipantAttributes) GetIdentity() string {
@@ -1480,7 +1574,7 @@ type RecordingChoice struct {
 
 func (x *RecordingChoice) Reset() {
 	*x = RecordingChoice{}
-	mi := &file_room_proto_msgTypes[16]
+	mi := &file_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1586,7 @@ func (x *RecordingChoice) String() string {
 func (*RecordingChoice) ProtoMessage() {}
 
 func (x *RecordingChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[16]
+	mi := &file_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1505,7 +1599,7 @@ func (x *RecordingChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingChoice.ProtoReflect.Descriptor instead.
 func (*RecordingChoice) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{16}
+	return file_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecordingChoice) GetEnabled() bool {
@@ -1536,7 +1630,7 @@ type PendingRecording struct {
 
 func (x *PendingRecording) Reset() {
 	*x = PendingRecording{}
-	mi := &file_room_proto_msgTypes[17]
+	mi := &file_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1642,7 @@ func (x *PendingRecording) String() string {
 func (*PendingRecording) ProtoMessage() {}
 
 func (x *PendingRecording) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[17]
+	mi := &file_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1655,7 @@ func (x *PendingRecording) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRecording.ProtoReflect.Descriptor instead.
 func (*PendingRecording) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{17}
+	return file_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingRecording) GetFormatVersion() uint32 {
@@ -1618,7 +1712,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_room_proto_msgTypes[18]
+	mi := &file_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1724,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[18]
+	mi := &file_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1737,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{18}
+	return file_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Restriction) GetIdentity() string {
@@ -1719,7 +1813,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_room_proto_msgTypes[19]
+	mi := &file_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1825,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[19]
+	mi := &file_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +1838,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{19}
+	return file_room_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Mute) GetKind() string {
@@ -1773,7 +1867,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_room_proto_msgTypes[20]
+	mi := &file_room_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1879,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[20]
+	mi := &file_room_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1892,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{20}
+	return file_room_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Closure) GetClosedUnixMs() int64 {
@@ -1835,7 +1929,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_room_proto_msgTypes[21]
+	mi := &file_room_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1847,7 +1941,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[21]
+	mi := &file_room_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1860,7 +1954,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{21}
+	return file_room_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Receipt) GetKeyDigest() []byte {
@@ -1916,13 +2010,14 @@ type Webhook struct {
 	Attributes           *AttributeChange `protobuf:"bytes,33,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Detail               string           `protobuf:"bytes,34,opt,name=detail,proto3" json:"detail,omitempty"`
 	MutedBy              string           `protobuf:"bytes,35,opt,name=muted_by,json=mutedBy,proto3" json:"muted_by,omitempty"`
+	GroupChanges         []*GroupChange   `protobuf:"bytes,36,rep,name=group_changes,json=groupChanges,proto3" json:"group_changes,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_room_proto_msgTypes[22]
+	mi := &file_room_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2029,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[22]
+	mi := &file_room_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2042,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{22}
+	return file_room_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Webhook) GetNumber() uint64 {
@@ -2055,6 +2150,13 @@ func (x *Webhook) GetMutedBy() string {
 	return ""
 }
 
+func (x *Webhook) GetGroupChanges() []*GroupChange {
+	if x != nil {
+		return x.GroupChanges
+	}
+	return nil
+}
+
 // Message is a durable message of the application.
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2065,13 +2167,14 @@ type Message struct {
 	Topic         string                 `protobuf:"bytes,5,opt,name=topic,proto3" json:"topic,omitempty"`
 	Data          string                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
 	To            []string               `protobuf:"bytes,7,rep,name=to,proto3" json:"to,omitempty"`
+	Group         string                 `protobuf:"bytes,8,opt,name=group,proto3" json:"group,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_room_proto_msgTypes[23]
+	mi := &file_room_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2186,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[23]
+	mi := &file_room_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2199,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{23}
+	return file_room_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Message) GetSequence() uint64 {
@@ -2148,6 +2251,13 @@ func (x *Message) GetTo() []string {
 	return nil
 }
 
+func (x *Message) GetGroup() string {
+	if x != nil {
+		return x.Group
+	}
+	return ""
+}
+
 // History describes the retained messages.
 type History struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -2164,7 +2274,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_room_proto_msgTypes[24]
+	mi := &file_room_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2286,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[24]
+	mi := &file_room_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2299,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{24}
+	return file_room_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *History) GetArchivedThrough() uint64 {
@@ -2246,7 +2356,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_room_proto_msgTypes[25]
+	mi := &file_room_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2258,7 +2368,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[25]
+	mi := &file_room_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2271,7 +2381,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{25}
+	return file_room_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Span) GetLastSequence() uint64 {
@@ -2312,7 +2422,7 @@ type SenderUsage struct {
 
 func (x *SenderUsage) Reset() {
 	*x = SenderUsage{}
-	mi := &file_room_proto_msgTypes[26]
+	mi := &file_room_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2324,7 +2434,7 @@ func (x *SenderUsage) String() string {
 func (*SenderUsage) ProtoMessage() {}
 
 func (x *SenderUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[26]
+	mi := &file_room_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2337,7 +2447,7 @@ func (x *SenderUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SenderUsage.ProtoReflect.Descriptor instead.
 func (*SenderUsage) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{26}
+	return file_room_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SenderUsage) GetIdentityHash() uint64 {
@@ -2364,7 +2474,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_room_proto_msgTypes[27]
+	mi := &file_room_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2376,7 +2486,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[27]
+	mi := &file_room_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2389,7 +2499,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{27}
+	return file_room_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Segment) GetMessages() []*Message {
@@ -2424,7 +2534,7 @@ const file_room_proto_rawDesc = "" +
 	"\x10archived_through\x18\x1e \x01(\x04R\x0farchivedThrough\x128\n" +
 	"\x18messages_deleted_through\x18\x1f \x01(\x04R\x16messagesDeletedThrough\x12;\n" +
 	"\x0fmessage_receipt\x18  \x01(\v2\x12.rsfu.room.ReceiptR\x0emessageReceipt\x12E\n" +
-	"\x10recording_choice\x18! \x01(\v2\x1a.rsfu.room.RecordingChoiceR\x0frecordingChoice\"\xab\x04\n" +
+	"\x10recording_choice\x18! \x01(\v2\x1a.rsfu.room.RecordingChoiceR\x0frecordingChoice\"\xe8\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1a\n" +
@@ -2445,10 +2555,15 @@ const file_room_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18  \x01(\v2\x1a.rsfu.room.AttributeChangeR\n" +
 	"attributes\x12\x1c\n" +
-	"\trecording\x18! \x01(\bR\trecording\"U\n" +
+	"\trecording\x18! \x01(\bR\trecording\x12;\n" +
+	"\rgroup_changes\x18\" \x03(\v2\x16.rsfu.room.GroupChangeR\fgroupChanges\"f\n" +
+	"\vGroupChange\x12\x1a\n" +
+	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x14\n" +
+	"\x05group\x18\x02 \x01(\tR\x05group\x12%\n" +
+	"\x0eprevious_group\x18\x03 \x01(\tR\rpreviousGroup\"U\n" +
 	"\tRejection\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12,\n" +
-	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xc8\a\n" +
+	"\aoutcome\x18\x02 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\"\xbb\b\n" +
 	"\bSnapshot\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1a\n" +
 	"\binstance\x18\x02 \x01(\x03R\binstance\x12\x1a\n" +
@@ -2465,16 +2580,20 @@ const file_room_proto_rawDesc = "" +
 	"\x10message_receipts\x18\x1f \x03(\v2\x12.rsfu.room.ReceiptR\x0fmessageReceipts\x12C\n" +
 	"\n" +
 	"attributes\x18  \x03(\v2#.rsfu.room.Snapshot.AttributesEntryR\n" +
-	"attributes\x129\n" +
-	"\x19attributes_expire_unix_ms\x18! \x01(\x03R\x16attributesExpireUnixMs\x12\x1c\n" +
+	"attributes\x128\n" +
+	"\x19room_info_expires_unix_ms\x18! \x01(\x03R\x15roomInfoExpiresUnixMs\x12\x1c\n" +
 	"\trecording\x18\" \x01(\bR\trecording\x12.\n" +
 	"\x13has_recording_token\x18# \x01(\bR\x11hasRecordingToken\x12E\n" +
 	"\x10recording_choice\x18$ \x01(\v2\x1a.rsfu.room.RecordingChoiceR\x0frecordingChoice\x12\x1e\n" +
 	"\n" +
 	"compressed\x18% \x01(\fR\n" +
 	"compressed\x12&\n" +
-	"\x0fstarted_unix_ms\x18& \x01(\x03R\rstartedUnixMs\x1a=\n" +
+	"\x0fstarted_unix_ms\x18& \x01(\x03R\rstartedUnixMs\x127\n" +
+	"\x06groups\x18' \x03(\v2\x1f.rsfu.room.Snapshot.GroupsEntryR\x06groups\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
+	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x01\n" +
 	"\aSession\x128\n" +
@@ -2506,7 +2625,7 @@ const file_room_proto_rawDesc = "" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05muted\x18\x03 \x01(\bR\x05muted\x12\x14\n" +
 	"\x05codec\x18\x1e \x01(\tR\x05codec\x12\"\n" +
-	"\rcan_fall_back\x18\x1f \x01(\bR\vcanFallBack\"\xca\x03\n" +
+	"\rcan_fall_back\x18\x1f \x01(\bR\vcanFallBack\"\xed\x03\n" +
 	"\vCredentials\x12\x1f\n" +
 	"\vsecret_hash\x18\x01 \x01(\fR\n" +
 	"secretHash\x12#\n" +
@@ -2518,7 +2637,8 @@ const file_room_proto_rawDesc = "" +
 	"\x14token_issued_unix_ms\x18\a \x01(\x03R\x11tokenIssuedUnixMs\x12\x1f\n" +
 	"\vsend_topics\x18\x1e \x03(\tR\n" +
 	"sendTopics\x12E\n" +
-	"\x10attribute_grants\x18\x1f \x01(\v2\x1a.rsfu.room.AttributeGrantsR\x0fattributeGrants\x12-\n" +
+	"\x10attribute_grants\x18\x1f \x01(\v2\x1a.rsfu.room.AttributeGrantsR\x0fattributeGrants\x12!\n" +
+	"\fgroup_grants\x18! \x03(\tR\vgroupGrants\x12-\n" +
 	"\x12requests_recording\x18  \x01(\bR\x11requestsRecording\"\x88\x01\n" +
 	"\aOutcome\x12\x1d\n" +
 	"\n" +
@@ -2539,7 +2659,7 @@ const file_room_proto_rawDesc = "" +
 	"\rclock_lead_ms\x18\a \x01(\x03R\vclockLeadMs\"\\\n" +
 	"\vFutureToken\x12'\n" +
 	"\x0fidentity_digest\x18\x01 \x01(\fR\x0eidentityDigest\x12$\n" +
-	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xa8\x01\n" +
+	"\x0eissued_unix_ms\x18\x02 \x01(\x03R\fissuedUnixMs\"\xc0\x01\n" +
 	"\x06Grants\x12#\n" +
 	"\rpublish_kinds\x18\x01 \x03(\tR\fpublishKinds\x12\x1c\n" +
 	"\tsubscribe\x18\x02 \x01(\bR\tsubscribe\x12\x1f\n" +
@@ -2547,7 +2667,8 @@ const file_room_proto_rawDesc = "" +
 	"sendTopics\x12:\n" +
 	"\n" +
 	"attributes\x18\x1f \x01(\v2\x1a.rsfu.room.AttributeGrantsR\n" +
-	"attributes\"O\n" +
+	"attributes\x12\x16\n" +
+	"\x06groups\x18  \x03(\tR\x06groups\"O\n" +
 	"\x0fAttributeGrants\x12\x10\n" +
 	"\x03own\x18\x01 \x03(\tR\x03own\x12\x16\n" +
 	"\x06others\x18\x02 \x03(\tR\x06others\x12\x12\n" +
@@ -2598,7 +2719,7 @@ const file_room_proto_rawDesc = "" +
 	"\x0ecommand_digest\x18\x02 \x01(\fR\rcommandDigest\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\x12#\n" +
 	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\xea\x03\n" +
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\xa7\x04\n" +
 	"\aWebhook\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12 \n" +
@@ -2618,7 +2739,8 @@ const file_room_proto_rawDesc = "" +
 	"attributes\x18! \x01(\v2\x1a.rsfu.room.AttributeChangeR\n" +
 	"attributes\x12\x16\n" +
 	"\x06detail\x18\" \x01(\tR\x06detail\x12\x19\n" +
-	"\bmuted_by\x18# \x01(\tR\amutedBy\"\xa9\x01\n" +
+	"\bmuted_by\x18# \x01(\tR\amutedBy\x12;\n" +
+	"\rgroup_changes\x18$ \x03(\v2\x16.rsfu.room.GroupChangeR\fgroupChanges\"\xbf\x01\n" +
 	"\aMessage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -2627,7 +2749,8 @@ const file_room_proto_rawDesc = "" +
 	"timeUnixMs\x12\x14\n" +
 	"\x05topic\x18\x05 \x01(\tR\x05topic\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\tR\x04data\x12\x0e\n" +
-	"\x02to\x18\a \x03(\tR\x02to\"\x86\x02\n" +
+	"\x02to\x18\a \x03(\tR\x02to\x12\x14\n" +
+	"\x05group\x18\b \x01(\tR\x05group\"\x86\x02\n" +
 	"\aHistory\x12)\n" +
 	"\x10archived_through\x18\x01 \x01(\x04R\x0farchivedThrough\x12'\n" +
 	"\x0fdeleted_through\x18\x02 \x01(\x04R\x0edeletedThrough\x12%\n" +
@@ -2660,96 +2783,101 @@ func file_room_proto_rawDescGZIP() []byte {
 	return file_room_proto_rawDescData
 }
 
-var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_room_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: rsfu.room.Batch
 	(*Record)(nil),                // 1: rsfu.room.Record
 	(*Event)(nil),                 // 2: rsfu.room.Event
-	(*Rejection)(nil),             // 3: rsfu.room.Rejection
-	(*Snapshot)(nil),              // 4: rsfu.room.Snapshot
-	(*Session)(nil),               // 5: rsfu.room.Session
-	(*Participant)(nil),           // 6: rsfu.room.Participant
-	(*Track)(nil),                 // 7: rsfu.room.Track
-	(*Credentials)(nil),           // 8: rsfu.room.Credentials
-	(*Outcome)(nil),               // 9: rsfu.room.Outcome
-	(*EndedSession)(nil),          // 10: rsfu.room.EndedSession
-	(*FutureToken)(nil),           // 11: rsfu.room.FutureToken
-	(*Grants)(nil),                // 12: rsfu.room.Grants
-	(*AttributeGrants)(nil),       // 13: rsfu.room.AttributeGrants
-	(*AttributeChange)(nil),       // 14: rsfu.room.AttributeChange
-	(*ParticipantAttributes)(nil), // 15: rsfu.room.ParticipantAttributes
-	(*RecordingChoice)(nil),       // 16: rsfu.room.RecordingChoice
-	(*PendingRecording)(nil),      // 17: rsfu.room.PendingRecording
-	(*Restriction)(nil),           // 18: rsfu.room.Restriction
-	(*Mute)(nil),                  // 19: rsfu.room.Mute
-	(*Closure)(nil),               // 20: rsfu.room.Closure
-	(*Receipt)(nil),               // 21: rsfu.room.Receipt
-	(*Webhook)(nil),               // 22: rsfu.room.Webhook
-	(*Message)(nil),               // 23: rsfu.room.Message
-	(*History)(nil),               // 24: rsfu.room.History
-	(*Span)(nil),                  // 25: rsfu.room.Span
-	(*SenderUsage)(nil),           // 26: rsfu.room.SenderUsage
-	(*Segment)(nil),               // 27: rsfu.room.Segment
-	nil,                           // 28: rsfu.room.Snapshot.AttributesEntry
-	nil,                           // 29: rsfu.room.Participant.AttributesEntry
-	nil,                           // 30: rsfu.room.Participant.AttributeSequencesEntry
-	nil,                           // 31: rsfu.room.AttributeChange.RoomEntry
-	nil,                           // 32: rsfu.room.ParticipantAttributes.AttributesEntry
+	(*GroupChange)(nil),           // 3: rsfu.room.GroupChange
+	(*Rejection)(nil),             // 4: rsfu.room.Rejection
+	(*Snapshot)(nil),              // 5: rsfu.room.Snapshot
+	(*Session)(nil),               // 6: rsfu.room.Session
+	(*Participant)(nil),           // 7: rsfu.room.Participant
+	(*Track)(nil),                 // 8: rsfu.room.Track
+	(*Credentials)(nil),           // 9: rsfu.room.Credentials
+	(*Outcome)(nil),               // 10: rsfu.room.Outcome
+	(*EndedSession)(nil),          // 11: rsfu.room.EndedSession
+	(*FutureToken)(nil),           // 12: rsfu.room.FutureToken
+	(*Grants)(nil),                // 13: rsfu.room.Grants
+	(*AttributeGrants)(nil),       // 14: rsfu.room.AttributeGrants
+	(*AttributeChange)(nil),       // 15: rsfu.room.AttributeChange
+	(*ParticipantAttributes)(nil), // 16: rsfu.room.ParticipantAttributes
+	(*RecordingChoice)(nil),       // 17: rsfu.room.RecordingChoice
+	(*PendingRecording)(nil),      // 18: rsfu.room.PendingRecording
+	(*Restriction)(nil),           // 19: rsfu.room.Restriction
+	(*Mute)(nil),                  // 20: rsfu.room.Mute
+	(*Closure)(nil),               // 21: rsfu.room.Closure
+	(*Receipt)(nil),               // 22: rsfu.room.Receipt
+	(*Webhook)(nil),               // 23: rsfu.room.Webhook
+	(*Message)(nil),               // 24: rsfu.room.Message
+	(*History)(nil),               // 25: rsfu.room.History
+	(*Span)(nil),                  // 26: rsfu.room.Span
+	(*SenderUsage)(nil),           // 27: rsfu.room.SenderUsage
+	(*Segment)(nil),               // 28: rsfu.room.Segment
+	nil,                           // 29: rsfu.room.Snapshot.AttributesEntry
+	nil,                           // 30: rsfu.room.Snapshot.GroupsEntry
+	nil,                           // 31: rsfu.room.Participant.AttributesEntry
+	nil,                           // 32: rsfu.room.Participant.AttributeSequencesEntry
+	nil,                           // 33: rsfu.room.AttributeChange.RoomEntry
+	nil,                           // 34: rsfu.room.ParticipantAttributes.AttributesEntry
 }
 var file_room_proto_depIdxs = []int32{
 	1,  // 0: rsfu.room.Batch.records:type_name -> rsfu.room.Record
 	2,  // 1: rsfu.room.Record.event:type_name -> rsfu.room.Event
-	8,  // 2: rsfu.room.Record.credentials:type_name -> rsfu.room.Credentials
-	3,  // 3: rsfu.room.Record.rejection:type_name -> rsfu.room.Rejection
-	10, // 4: rsfu.room.Record.refusal:type_name -> rsfu.room.EndedSession
-	18, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
-	20, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
-	21, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
-	22, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
-	21, // 9: rsfu.room.Record.message_receipt:type_name -> rsfu.room.Receipt
-	16, // 10: rsfu.room.Record.recording_choice:type_name -> rsfu.room.RecordingChoice
-	6,  // 11: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
-	7,  // 12: rsfu.room.Event.track:type_name -> rsfu.room.Track
-	12, // 13: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
-	23, // 14: rsfu.room.Event.message:type_name -> rsfu.room.Message
-	14, // 15: rsfu.room.Event.attributes:type_name -> rsfu.room.AttributeChange
-	9,  // 16: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
-	5,  // 17: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
-	10, // 18: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
-	18, // 19: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
-	20, // 20: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
-	21, // 21: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
-	24, // 22: rsfu.room.Snapshot.history:type_name -> rsfu.room.History
-	21, // 23: rsfu.room.Snapshot.message_receipts:type_name -> rsfu.room.Receipt
-	28, // 24: rsfu.room.Snapshot.attributes:type_name -> rsfu.room.Snapshot.AttributesEntry
-	16, // 25: rsfu.room.Snapshot.recording_choice:type_name -> rsfu.room.RecordingChoice
-	6,  // 26: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
-	8,  // 27: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
-	9,  // 28: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
-	7,  // 29: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
-	29, // 30: rsfu.room.Participant.attributes:type_name -> rsfu.room.Participant.AttributesEntry
-	30, // 31: rsfu.room.Participant.attribute_sequences:type_name -> rsfu.room.Participant.AttributeSequencesEntry
-	13, // 32: rsfu.room.Credentials.attribute_grants:type_name -> rsfu.room.AttributeGrants
-	11, // 33: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
-	13, // 34: rsfu.room.Grants.attributes:type_name -> rsfu.room.AttributeGrants
-	31, // 35: rsfu.room.AttributeChange.room:type_name -> rsfu.room.AttributeChange.RoomEntry
-	15, // 36: rsfu.room.AttributeChange.participants:type_name -> rsfu.room.ParticipantAttributes
-	32, // 37: rsfu.room.ParticipantAttributes.attributes:type_name -> rsfu.room.ParticipantAttributes.AttributesEntry
-	19, // 38: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
-	12, // 39: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
-	9,  // 40: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
-	7,  // 41: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
-	23, // 42: rsfu.room.Webhook.message:type_name -> rsfu.room.Message
-	14, // 43: rsfu.room.Webhook.attributes:type_name -> rsfu.room.AttributeChange
-	23, // 44: rsfu.room.History.recent:type_name -> rsfu.room.Message
-	25, // 45: rsfu.room.History.spans:type_name -> rsfu.room.Span
-	26, // 46: rsfu.room.Span.senders:type_name -> rsfu.room.SenderUsage
-	23, // 47: rsfu.room.Segment.messages:type_name -> rsfu.room.Message
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	9,  // 2: rsfu.room.Record.credentials:type_name -> rsfu.room.Credentials
+	4,  // 3: rsfu.room.Record.rejection:type_name -> rsfu.room.Rejection
+	11, // 4: rsfu.room.Record.refusal:type_name -> rsfu.room.EndedSession
+	19, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
+	21, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
+	22, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
+	23, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
+	22, // 9: rsfu.room.Record.message_receipt:type_name -> rsfu.room.Receipt
+	17, // 10: rsfu.room.Record.recording_choice:type_name -> rsfu.room.RecordingChoice
+	7,  // 11: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
+	8,  // 12: rsfu.room.Event.track:type_name -> rsfu.room.Track
+	13, // 13: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
+	24, // 14: rsfu.room.Event.message:type_name -> rsfu.room.Message
+	15, // 15: rsfu.room.Event.attributes:type_name -> rsfu.room.AttributeChange
+	3,  // 16: rsfu.room.Event.group_changes:type_name -> rsfu.room.GroupChange
+	10, // 17: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
+	6,  // 18: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
+	11, // 19: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
+	19, // 20: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
+	21, // 21: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
+	22, // 22: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
+	25, // 23: rsfu.room.Snapshot.history:type_name -> rsfu.room.History
+	22, // 24: rsfu.room.Snapshot.message_receipts:type_name -> rsfu.room.Receipt
+	29, // 25: rsfu.room.Snapshot.attributes:type_name -> rsfu.room.Snapshot.AttributesEntry
+	17, // 26: rsfu.room.Snapshot.recording_choice:type_name -> rsfu.room.RecordingChoice
+	30, // 27: rsfu.room.Snapshot.groups:type_name -> rsfu.room.Snapshot.GroupsEntry
+	7,  // 28: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
+	9,  // 29: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
+	10, // 30: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
+	8,  // 31: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
+	31, // 32: rsfu.room.Participant.attributes:type_name -> rsfu.room.Participant.AttributesEntry
+	32, // 33: rsfu.room.Participant.attribute_sequences:type_name -> rsfu.room.Participant.AttributeSequencesEntry
+	14, // 34: rsfu.room.Credentials.attribute_grants:type_name -> rsfu.room.AttributeGrants
+	12, // 35: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
+	14, // 36: rsfu.room.Grants.attributes:type_name -> rsfu.room.AttributeGrants
+	33, // 37: rsfu.room.AttributeChange.room:type_name -> rsfu.room.AttributeChange.RoomEntry
+	16, // 38: rsfu.room.AttributeChange.participants:type_name -> rsfu.room.ParticipantAttributes
+	34, // 39: rsfu.room.ParticipantAttributes.attributes:type_name -> rsfu.room.ParticipantAttributes.AttributesEntry
+	20, // 40: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
+	13, // 41: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
+	10, // 42: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
+	8,  // 43: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
+	24, // 44: rsfu.room.Webhook.message:type_name -> rsfu.room.Message
+	15, // 45: rsfu.room.Webhook.attributes:type_name -> rsfu.room.AttributeChange
+	3,  // 46: rsfu.room.Webhook.group_changes:type_name -> rsfu.room.GroupChange
+	24, // 47: rsfu.room.History.recent:type_name -> rsfu.room.Message
+	26, // 48: rsfu.room.History.spans:type_name -> rsfu.room.Span
+	27, // 49: rsfu.room.Span.senders:type_name -> rsfu.room.SenderUsage
+	24, // 50: rsfu.room.Segment.messages:type_name -> rsfu.room.Message
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_room_proto_init() }
@@ -2763,7 +2891,7 @@ func file_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_room_proto_rawDesc), len(file_room_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   33,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

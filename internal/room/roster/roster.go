@@ -78,7 +78,12 @@ func (r Roster) HasTrack(matches func(protocol.Track) bool) bool {
 	return slices.ContainsFunc(r.participants, func(publisher *protocol.Participant) bool { return slices.ContainsFunc(publisher.Tracks, matches) })
 }
 
-// Subscriptions yields the tracks that identity subscribes to, muted ones included.
+// CanReceive reports whether the groups let receiver get the media of sender. A hidden participant receives every group.
+func (r Roster) CanReceive(receiver protocol.Participant, sender string) bool {
+	return receiver.Kind.IsHidden() || r.Room.Groups.Reaches(sender, receiver.Identity)
+}
+
+// Subscriptions yields the tracks that identity subscribes to and that its group receives, muted ones included.
 func (r Roster) Subscriptions(identity string) iter.Seq[protocol.Track] {
 	subscriber, _ := r.FindParticipant(identity)
 	return func(yield func(protocol.Track) bool) {
@@ -87,7 +92,7 @@ func (r Roster) Subscriptions(identity string) iter.Seq[protocol.Track] {
 			exceptions[trackID] = true
 		}
 		for _, publisher := range r.participants {
-			if publisher.Identity == identity {
+			if publisher.Identity == identity || !r.CanReceive(subscriber, publisher.Identity) {
 				continue
 			}
 			for _, track := range publisher.Tracks {
@@ -122,7 +127,8 @@ func (r Roster) IsSubscribed(identity, trackID string) bool {
 func (r Roster) findSubscription(identity, trackID string) (protocol.Track, bool) {
 	track, publisher, found := r.FindTrack(trackID)
 	subscriber, _ := r.FindParticipant(identity)
-	return track, found && publisher != identity && subscriber.AutoSubscribe != slices.Contains(subscriber.Exceptions, trackID)
+	isChosen := subscriber.AutoSubscribe != slices.Contains(subscriber.Exceptions, trackID)
+	return track, found && publisher != identity && isChosen && r.CanReceive(subscriber, publisher)
 }
 
 // Apply returns the roster after event, or an error if event cannot follow r.
@@ -135,6 +141,8 @@ func (r Roster) Apply(event protocol.Event) (Roster, error) {
 	case protocol.EventMessage, protocol.EventSkipped:
 	case protocol.EventRecording:
 		next.Room.IsRecording = event.IsRecording
+	case protocol.EventGroups:
+		next.Room.Groups = r.Room.Groups.Apply(event.GroupChanges)
 	case protocol.EventAttributes:
 		isValid = event.Attributes != nil && next.applyAttributes(*event.Attributes)
 	default:

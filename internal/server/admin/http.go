@@ -39,7 +39,7 @@ func getStatus(code protocol.ErrorCode) int {
 	switch code {
 	case CodeInvalidRequest, room.CodeInvalidSequence:
 		return http.StatusBadRequest
-	case protocol.CodeMessageTooLarge, protocol.CodeAttributesTooLarge:
+	case protocol.CodeMessageTooLarge, protocol.CodeAttributesTooLarge, protocol.CodeAssignmentTooLarge:
 		return http.StatusRequestEntityTooLarge
 	case protocol.CodeRateLimited:
 		return http.StatusTooManyRequests
@@ -141,7 +141,7 @@ func validateRequest(request *http.Request) error {
 	if err != nil {
 		return protocol.Errorf(CodeInvalidRequest, "%v", err)
 	}
-	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages", "attributes"}, resource) || request.Method == http.MethodGet {
+	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages", "attributes", "groups"}, resource) || request.Method == http.MethodGet {
 		err = decodeOptionalBody(request, &struct{}{})
 	}
 	return cmp.Or(validatePath(request), err)

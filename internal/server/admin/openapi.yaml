@@ -203,6 +203,37 @@ paths:
       responses:
         "200": {description: The change is saved., content: {application/json: {schema: {$ref: "#/components/schemas/SavedEvent"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/groups:
+    get:
+      operationId: getGroups
+      summary: List the identities that are not in the main group.
+      parameters:
+        - $ref: "#/components/parameters/room"
+      responses:
+        "200": {description: The breakout groups., content: {application/json: {schema: {$ref: "#/components/schemas/GroupMembers"}}}}
+        default: {$ref: "#/components/responses/Error"}
+    put:
+      operationId: replaceGroups
+      summary: Assign the listed identities, and return all others to the main group, in one event. The room need not exist.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/GroupMembers"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
+    patch:
+      operationId: updateGroups
+      summary: Assign the listed identities in one event, and leave the others where they are.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/idempotencyKey"
+        - $ref: "#/components/parameters/precondition"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/GroupMembers"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/ModerationResult"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/recording:
     put:
       operationId: startRecording
@@ -356,6 +387,11 @@ components:
         subscribe: {type: boolean, default: false}
         send: {type: array, items: {type: string}, description: "The topics on which messages may be sent, or * for all."}
         attributes: {$ref: "#/components/schemas/AttributeGrants"}
+        groups: {type: array, items: {type: string}, description: "The breakout groups that the participant may enter and address, or * for all."}
+    GroupMembers:
+      type: object
+      description: "Identities by group, at most 512 and 32 KiB. A name has 1 to 64 of A-Z a-z 0-9 _ . -. The default group is main, and every group receives the members of *."
+      additionalProperties: {type: array, items: {type: string}}
     AttributeGrants:
       type: object
       description: The keys that a participant may change. The three lists have at most 256 bytes together.
@@ -387,6 +423,7 @@ components:
         topic: {type: string, pattern: "^[A-Za-z0-9_.-]{1,64}$"}
         data: {type: string}
         to: {type: array, minItems: 1, maxItems: 100, items: {type: string}, description: Makes the message private to these identities.}
+        group: {type: string, description: "The breakout group that gets the message, in place of to. Absent for everyone."}
     Message:
       type: object
       required: [sequence, time_unix_ms, topic, data]
@@ -398,6 +435,7 @@ components:
         topic: {type: string}
         data: {type: string}
         to: {type: array, items: {type: string}, description: The recipients of a private message.}
+        group: {type: string, description: "The breakout group that gets the message, in place of to. Absent for everyone."}
     SavedEvent:
       type: object
       required: [sequence]
@@ -439,6 +477,7 @@ components:
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         auto_subscribe: {type: boolean, default: false}
         exceptions: {type: array, items: {type: string}, description: The ids of the tracks for which auto_subscribe is inverted.}
+        group: {type: string, description: The breakout group. A hidden participant has none.}
         grants: {$ref: "#/components/schemas/Grants"}
         joined_at: {type: string, format: date-time}
     Restriction:
@@ -489,7 +528,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed, not_finalized, message_too_large, rate_limited, history_full, store_full, invalid_sequence, attributes_too_large, participant_not_found]
+          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed, not_finalized, message_too_large, rate_limited, history_full, store_full, invalid_sequence, attributes_too_large, participant_not_found, assignment_too_large]
         message: {type: string}
         retry_after_ms: {type: integer, description: Only the signaling protocol sets this field.}
     RoomPage:

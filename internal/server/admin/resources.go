@@ -36,6 +36,8 @@ type Room struct {
 // Participant is a live session.
 type Participant struct {
 	protocol.Participant
+	// Group is the breakout group. A hidden participant has none.
+	Group    string          `json:"group,omitempty"`
 	Grants   protocol.Grants `json:"grants"`
 	JoinedAt time.Time       `json:"joined_at"`
 }
@@ -92,7 +94,11 @@ func describeParticipants(state room.State) map[string]Participant {
 	participants := map[string]Participant{}
 	for _, session := range state.Sessions() {
 		participant, _ := state.FindParticipant(session.Identity)
-		participants[session.Identity] = Participant{Participant: participant, Grants: session.Grants, JoinedAt: session.JoinedAt.UTC()}
+		described := Participant{Participant: participant, Grants: session.Grants, JoinedAt: session.JoinedAt.UTC()}
+		if !participant.Kind.IsHidden() {
+			described.Group = state.Room.Groups.GetGroup(session.Identity)
+		}
+		participants[session.Identity] = described
 	}
 	return participants
 }

@@ -34,7 +34,8 @@ type Data struct {
 	Kind      protocol.ParticipantKind `json:"kind,omitempty"`
 	Detail    string                   `json:"detail,omitempty"`
 
-	Attributes *protocol.AttributeChange `json:"attributes,omitempty"`
+	Attributes   *protocol.AttributeChange `json:"attributes,omitempty"`
+	GroupChanges []protocol.GroupChange    `json:"group_changes,omitempty"`
 
 	Message          *protocol.Message `json:"message,omitempty"`
 	MessagesExpireAt time.Time         `json:"messages_expire_at,omitzero"`
@@ -46,7 +47,7 @@ func NewMessage(roomName string, instance int64, webhook room.Webhook) Message {
 		Room: roomName, RoomInstance: instance, Number: webhook.Number, Sequence: webhook.Sequence,
 		Identity: webhook.Identity, SessionID: webhook.SessionID, Name: webhook.Name,
 		Reason: webhook.Reason, Track: webhook.Track, Message: webhook.Message, MessagesExpireAt: webhook.MessagesExpireAt.UTC(),
-		MutedBy: webhook.MutedBy, Kind: webhook.Kind, Detail: webhook.Detail, Attributes: webhook.Attributes,
+		MutedBy: webhook.MutedBy, Kind: webhook.Kind, Detail: webhook.Detail, Attributes: webhook.Attributes, GroupChanges: webhook.GroupChanges,
 	}}
 }
 

@@ -1,8 +1,12 @@
 import type { AttributeChange, ParticipantInfo, RoomEvent, RoomInfo, TrackInfo } from "../protocol.js";
 import { mergeAttributes, setAttributes } from "./attributes.js";
+import { applyGroupChanges, canReceive } from "./groups.js";
 
 /** The events that change one participant. One of a type that this version does not know changes nothing. */
-const ROSTER_EVENT_TYPES: Record<Exclude<RoomEvent["type"], "message" | "skipped" | "attributes" | "recording">, true> = {
+const ROSTER_EVENT_TYPES: Record<
+  Exclude<RoomEvent["type"], "message" | "skipped" | "attributes" | "recording" | "groups">,
+  true
+> = {
   joined: true,
   replaced: true,
   left: true,
@@ -36,6 +40,10 @@ export function applyEvent(roster: Roster, event: RoomEvent): Roster | undefined
   if (event.type === "attributes") return applyAttributeChange(roster, event.attributes, event.sequence);
   if (event.type === "recording")
     return { ...roster, sequence: event.sequence, room: { ...roster.room, recording: event.recording } };
+  if (event.type === "groups") {
+    const groups = applyGroupChanges(roster.room.groups, event.group_changes ?? []);
+    return { ...roster, sequence: event.sequence, room: { ...roster.room, groups } };
+  }
   if (!Object.hasOwn(ROSTER_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
   if ((event.type === "joined") !== (previous === undefined)) return undefined;
   const participants = new Map(roster.participants);
@@ -69,11 +77,12 @@ export function isSubscribed(subscriber: ParticipantInfo | undefined, trackId: s
   return (subscriber?.auto_subscribe ?? false) !== (subscriber?.exceptions ?? []).includes(trackId);
 }
 
-/** Returns the number of tracks that `identity` subscribes to, muted ones included. */
+/** Returns the number of tracks that `identity` subscribes to and that its group receives, muted ones included. */
 export function countSubscriptions(roster: Roster, identity: string): number {
   const subscriber = roster.participants.get(identity);
   return [...roster.participants.values()]
-    .flatMap((publisher) => (publisher === subscriber ? [] : (publisher.tracks ?? [])))
+    .filter((publisher) => publisher !== subscriber && canReceive(roster.room.groups, subscriber, publisher.identity))
+    .flatMap((publisher) => publisher.tracks ?? [])
     .filter((track) => isSubscribed(subscriber, track.id)).length;
 }
 

@@ -221,6 +221,7 @@ function describeTrack(track) {
 }
 
 // src/wire.ts
+var ALL_GROUPS = "*";
 var BYTES_PER_COST_UNIT = 256;
 var CAPABILITY_AUDIO_COPIES = "audio_copies";
 var CAPABILITY_CODECS = "codecs";
@@ -230,6 +231,7 @@ var CAPABILITY_QUALITY = "quality";
 var CAPABILITY_SPEAKERS = "speakers";
 var DEFAULT_RESUME_WINDOW_MS = 3e4;
 var LOSSY_RATE = 150;
+var MAIN_GROUP = "main";
 var MAX_ATTRIBUTE_CHANGE_BYTES = 32768;
 var MAX_ATTRIBUTE_CHANGE_KEYS = 512;
 var MAX_CONTENT_BYTES = 16384;
@@ -265,6 +267,9 @@ var INVALID_NAME_CHARACTER = /[\p{Cc}\p{Cs}]/u;
 function assertKey(field, key) {
   if (typeof key === "string" && KEY_PATTERN.test(key)) return;
   throw createInvalidMessageError(`${field} ${JSON.stringify(key)} is not 1 to 64 of A-Z a-z 0-9 _ . -`);
+}
+function assertGroup(group) {
+  if (group !== ALL_GROUPS) assertKey("group", group);
 }
 function assertName(field, name) {
   if (typeof name === "string" && name !== "" && countTextBytes(name) <= MAX_NAME_BYTES && !INVALID_NAME_CHARACTER.test(name))
@@ -1695,6 +1700,21 @@ function toRecord(entries) {
   return entries.length > 0 ? Object.fromEntries(entries) : void 0;
 }
 
+// src/state/groups.ts
+function getGroup(groups, identity) {
+  return (groups && Object.hasOwn(groups, identity) ? groups[identity] : void 0) ?? MAIN_GROUP;
+}
+function canReceive(groups, receiver, sender) {
+  if (!groups || !receiver || receiver.kind) return true;
+  const [senderGroup, receiverGroup] = [getGroup(groups, sender), getGroup(groups, receiver.identity)];
+  return senderGroup === ALL_GROUPS || senderGroup === (receiverGroup === ALL_GROUPS ? MAIN_GROUP : receiverGroup);
+}
+function applyGroupChanges(groups, changes) {
+  const next = new Map([...Object.entries(groups ?? {}), ...changes.map(({ identity, group }) => [identity, group])]);
+  const assigned = [...next].filter(([, group]) => group !== MAIN_GROUP);
+  return assigned.length > 0 ? Object.fromEntries(assigned) : void 0;
+}
+
 // src/state/roster.ts
 var ROSTER_EVENT_TYPES = {
   joined: true,
@@ -1720,6 +1740,10 @@ function applyEvent(roster, event) {
   if (event.type === "attributes") return applyAttributeChange(roster, event.attributes, event.sequence);
   if (event.type === "recording")
     return { ...roster, sequence: event.sequence, room: { ...roster.room, recording: event.recording } };
+  if (event.type === "groups") {
+    const groups = applyGroupChanges(roster.room.groups, event.group_changes ?? []);
+    return { ...roster, sequence: event.sequence, room: { ...roster.room, groups } };
+  }
   if (!Object.hasOwn(ROSTER_EVENT_TYPES, event.type)) return { ...roster, sequence: event.sequence };
   if (event.type === "joined" !== (previous === void 0)) return void 0;
   const participants = new Map(roster.participants);
@@ -1750,7 +1774,7 @@ function isSubscribed(subscriber, trackId) {
 }
 function countSubscriptions(roster, identity) {
   const subscriber = roster.participants.get(identity);
-  return [...roster.participants.values()].flatMap((publisher) => publisher === subscriber ? [] : publisher.tracks ?? []).filter((track) => isSubscribed(subscriber, track.id)).length;
+  return [...roster.participants.values()].filter((publisher) => publisher !== subscriber && canReceive(roster.room.groups, subscriber, publisher.identity)).flatMap((publisher) => publisher.tracks ?? []).filter((track) => isSubscribed(subscriber, track.id)).length;
 }
 function updateParticipant(participant, event) {
   const { tracks = [], exceptions = [], auto_subscribe: autoSubscribe = false } = participant;
@@ -2850,6 +2874,7 @@ var UNPAIRED_SURROGATE = /\p{Cs}/u;
 var Messages = class {
   #emit;
   #queueInput;
+  #getDefaultGroup;
   /** In the order of their queries. */
   #reads = [];
   #isEnabled = false;
@@ -2861,19 +2886,20 @@ var Messages = class {
   /** When the token bucket of lossy messages is full again. */
   #lossyFullAt = 0;
   /** `queueInput` throws unless the session accepts inputs. */
-  constructor(emit, queueInput) {
+  constructor(emit, queueInput, getDefaultGroup) {
+    this.#getDefaultGroup = getDefaultGroup;
     this.#emit = emit;
     this.#queueInput = queueInput;
   }
   /** Returns the content of a durable message, or throws. */
   buildContent(topic, data, options) {
-    const content = buildContent(topic, data, options, MAX_CONTENT_BYTES);
+    const content = buildContent(topic, data, options, MAX_CONTENT_BYTES, this.#getDefaultGroup());
     this.assertEnabled();
     return content;
   }
   /** Makes the checks of the owner, which would drop the message without a reply. */
   sendLossy(topic, data, options) {
-    const content = buildContent(topic, data, options, MAX_LOSSY_CONTENT_BYTES);
+    const content = buildContent(topic, data, options, MAX_LOSSY_CONTENT_BYTES, this.#getDefaultGroup());
     this.assertEnabled();
     if (!this.#grantedTopics.some((granted) => granted === topic || granted === "*")) {
       throw new RsfuError({ code: "permission_denied", message: `grants do not allow sending on topic ${topic}` });
@@ -2916,8 +2942,8 @@ var Messages = class {
     if (effect.type === "applied" && effect.event.type === "message") {
       this.#emit("message", toMessage(effect.event.message));
     } else if (effect.type === "lossyReceived") {
-      const { from = "", topic, data, to } = effect.message;
-      this.#emit("lossyMessage", { from, topic, data, to });
+      const { from = "", topic, data, to, group } = effect.message;
+      this.#emit("lossyMessage", { from, topic, data, to, group });
     } else if (effect.type === "historyRead") {
       this.#reads.shift()?.resolve(effect.page);
     }
@@ -2940,18 +2966,21 @@ var Messages = class {
     if (this.#isEnabled) return;
     throw new RsfuError({
       code: "not_finalized",
-      message: "the cluster takes messages and attributes only after `rsfu upgrade finalize`"
+      message: "the cluster takes messages, attributes and groups only after `rsfu upgrade finalize`"
     });
   }
 };
-function toMessage({ sequence = 0, from, name = from, time_unix_ms: unixMs = 0, topic, data, to }) {
-  return { sequence, from, name, time: new Date(unixMs), topic, data, to };
+function toMessage({ sequence = 0, from, name = from, time_unix_ms: unixMs = 0, topic, data, to, group }) {
+  return { sequence, from, name, time: new Date(unixMs), topic, data, to, group };
 }
-function buildContent(topic, data, options, maxBytes) {
+function buildContent(topic, data, options, maxBytes, defaultGroup) {
   assertKey("topic", topic);
   if (typeof data !== "string") throw new TypeError(`data has the type ${typeof data}, expected a string`);
   if (UNPAIRED_SURROGATE.test(data)) throw createInvalidMessageError("data has an unpaired surrogate");
-  const content = { topic, data, to: copyRecipients(options) };
+  const to = copyRecipients(options);
+  if (options.group !== void 0) assertGroup(options.group);
+  if (to && options.group) throw createInvalidMessageError("message has both to and group, expected at most one");
+  const content = { topic, data, to, group: to ? void 0 : options.group ?? defaultGroup };
   const byteCount = countBytes(content);
   if (byteCount > maxBytes) {
     const message = `topic, data and to have ${byteCount} bytes together, the limit is ${maxBytes}`;
@@ -2960,8 +2989,8 @@ function buildContent(topic, data, options, maxBytes) {
   return content;
 }
 function copyRecipients(options) {
-  if (typeof options !== "object" || Array.isArray(options) || Object.keys(options).some((key) => key !== "to")) {
-    throw new TypeError("options must be an object with no other property than to");
+  if (typeof options !== "object" || Array.isArray(options) || Object.keys(options).some((key) => key !== "to" && key !== "group")) {
+    throw new TypeError("options must be an object with no other properties than to and group");
   }
   if (options.to === void 0) return void 0;
   if (!Array.isArray(options.to)) throw new TypeError(`to has the type ${typeof options.to}, expected an array of identities`);
@@ -3541,6 +3570,9 @@ var RoomView = class {
   profile = { name: "", attributes: copyRecord(), attributeSequences: copyRecord() };
   attributes = copyRecord();
   isRecording = false;
+  group = MAIN_GROUP;
+  /** The group to name in a message without an audience, so that a concurrent assignment cannot give it to another one. */
+  messageGroup;
   #emit;
   #listReceivers;
   #setPreferences;
@@ -3564,13 +3596,15 @@ var RoomView = class {
     for (const info of roster.participants.values()) {
       if (info.identity !== localIdentity) this.#reconcileParticipant(info, roster);
     }
-    this.#reconcileRoom(roster);
+    this.#applyGroups(roster);
   }
   /** `roster` is the state after `event`. */
   applyEvent(event, roster) {
     const info = roster.participants.get(event.identity);
     const participant = this.participants.get(event.identity);
-    if (event.type === "attributes" || event.type === "recording") {
+    if (event.type === "groups") {
+      this.#applyGroups(roster);
+    } else if (event.type === "attributes" || event.type === "recording") {
       this.#applyAttributeChange(event.type === "attributes" ? Object.keys(event.attributes.participants ?? {}) : [], roster);
     } else if (event.identity === this.#localIdentity) {
       if (info) this.loadRoster(roster, event.identity);
@@ -3635,9 +3669,9 @@ var RoomView = class {
     this.#routeReceiver(track);
     this.#emit("trackUpdated", track);
   }
-  /** A replica that lags may still send a track that the session has unsubscribed from. */
+  /** A replica that lags may still send a track that the session has unsubscribed from, or that is in another group. */
   #routeReceiver(track) {
-    return track.setReceivers(track.subscribed ? this.#listReceivers(track.id, track.muted) : []);
+    return track.setReceivers(track.subscribed && track.participant.receivable ? this.#listReceivers(track.id, track.muted) : []);
   }
   /** Updates every object before the first listener runs, so that none sees a part of the change. */
   #applyAttributeChange(identities, roster) {
@@ -3649,12 +3683,32 @@ var RoomView = class {
     this.#reconcileRoom(roster);
     for (const participant of changedParticipants) if (!this.#isClosed) this.#emit("participantUpdated", participant);
   }
+  /** Like `#applyAttributeChange`, it updates every object and stops the other groups' media before the first listener runs. */
+  #applyGroups(roster) {
+    const changedParticipants = [...this.participants.values()].filter((participant) => {
+      const { group, receivable } = participant;
+      Object.assign(participant, this.#describeGroup(participant.identity, roster));
+      return participant.group !== group || participant.receivable !== receivable;
+    });
+    const changedTracks = changedParticipants.flatMap(({ tracks }) => [...tracks.values()]).filter((track) => this.#routeReceiver(track));
+    this.#reconcileRoom(roster);
+    for (const participant of changedParticipants) if (!this.#isClosed) this.#emit("participantUpdated", participant);
+    for (const track of changedTracks) if (!this.#isClosed) this.#emit("trackUpdated", track);
+  }
+  #describeGroup(identity, { participants, room }) {
+    const receivable = canReceive(room.groups, participants.get(this.#localIdentity), identity);
+    return { group: getGroup(room.groups, identity), receivable };
+  }
   #reconcileRoom({ participants, room }) {
+    const previousGroup = this.group;
     const [previousProfile, previousAttributes, wasRecording] = [this.profile, this.attributes, this.isRecording];
     const local = participants.get(this.#localIdentity);
     if (local) this.profile = buildProfile(local);
     this.attributes = copyRecord(room.attributes);
     this.isRecording = room.recording ?? false;
+    this.group = getGroup(room.groups, this.#localIdentity);
+    this.messageGroup = room.groups && !local?.kind ? this.group : void 0;
+    if (!this.#isClosed && previousGroup !== this.group) this.#emit("groupChanged", this.group);
     if (!this.#isClosed && !hasEqualProfile(previousProfile, this.profile)) this.#emit("profileChanged", this.profile);
     if (!this.#isClosed && !hasEqualValues(previousAttributes, this.attributes))
       this.#emit("roomAttributesChanged", this.attributes);
@@ -3666,7 +3720,7 @@ var RoomView = class {
     const profile = buildProfile(info);
     let participant = this.participants.get(identity);
     if (!participant) {
-      participant = { identity, ...profile, sessionId, presence, tracks: /* @__PURE__ */ new Map() };
+      participant = { identity, ...profile, ...this.#describeGroup(identity, roster), sessionId, presence, tracks: /* @__PURE__ */ new Map() };
       this.participants.set(identity, participant);
       this.#emit("participantJoined", participant);
     } else if (participant.sessionId !== sessionId || participant.presence !== presence || !hasEqualProfile(participant, profile)) {
@@ -3725,7 +3779,11 @@ var Session = class extends Emitter {
     setSources: (sources) => this.#driver?.media.setSources(sources),
     findSender: (trackId) => this.#driver?.media.findSender(trackId)
   });
-  #messages = new Messages(this.emit, (input) => this.#getActiveDriver("send").queueInput(input));
+  #messages = new Messages(
+    this.emit,
+    (input) => this.#getActiveDriver("send").queueInput(input),
+    () => this.#room.messageGroup
+  );
   #quality = new QualityView(this.emit);
   /** Aborted, with an `RsfuError`, when `leave` is called or the session ends. */
   #lifetime = new AbortController();
@@ -3767,6 +3825,10 @@ var Session = class extends Emitter {
   /** Whether the room has a recorder, connected or not. */
   get isRecording() {
     return this.#room.isRecording;
+  }
+  /** This session's breakout group. It is `main` by default, and `*` while the session addresses every group. */
+  get group() {
+    return this.#room.group;
   }
   /** Returns the quality of a participant's connection to the room's node. `identity` may be this session's. */
   getQuality(identity) {
@@ -3859,6 +3921,13 @@ var Session = class extends Emitter {
     this.#messages.assertEnabled();
     driver.queueInput({ type: "submit", change: { action: "set_attributes", attributes: buildAttributeChange(updates) } });
     return this.#calls.addCall();
+  }
+  /** Moves this session's own participant to `group`, which its grants must list. Only the backend assigns others. */
+  async enterGroup(group) {
+    this.#getActiveDriver("enter_group");
+    this.#messages.assertEnabled();
+    assertGroup(group);
+    return this.#submitChange({ action: "enter_group", group });
   }
   /**
    * Stops sending and playing at once, and ends the session after the pending changes. It resolves when the session
