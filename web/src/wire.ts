@@ -7,6 +7,7 @@ export const ANY_TOPIC = "*";
 export const BYTES_PER_COST_UNIT = 256;
 export const CAPABILITY_AUDIO_COPIES = "audio_copies";
 export const CAPABILITY_CODECS = "codecs";
+export const CAPABILITY_ICECONTROLLED = "ice_controlled";
 export const CAPABILITY_LAYERS = "layers";
 export const CAPABILITY_LINKS = "links";
 export const CAPABILITY_MESSAGES = "messages";
@@ -379,6 +380,7 @@ export interface GroupChange {
 export interface Continuation {
   transport_id: number;
   candidates: string[];
+  checked?: boolean;
 }
 
 export interface ParticipantQuality {
