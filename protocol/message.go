@@ -255,4 +255,6 @@ type Heartbeat struct {
 // the node lacks the capacity. It holds until the next Paused or Welcome.
 type Paused struct {
 	TrackIDs []string `json:"track_ids"`
+	// Selection pauses further tracks in a large room, which it does not list.
+	Selection Selection `json:"selection,omitzero"`
 }

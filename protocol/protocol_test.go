@@ -84,7 +84,7 @@ var invalidMessages = map[string]string{
 	`topic "a b"`:                         `{"request":{"id":1,"action":"send","message":{"topic":"a b"}}}`,
 	`topic "*"`:                           `{"history":{"topic":"*"}}`,
 	"to has 0 identities":                 `{"lossy":{"topic":"t","to":[]}}`,
-	"to has 101 identities":               `{"lossy":{"topic":"t","to":` + formatList(`"i"`, 101) + `}}`,
+	"to has 251 identities":               `{"lossy":{"topic":"t","to":` + formatList(`"i"`, 251) + `}}`,
 	"recipient has 0 bytes":               `{"lossy":{"topic":"t","to":[""]}}`,
 	"have 2049 bytes together":            `{"lossy":{"topic":"t","data":"` + strings.Repeat("x", 2048) + `"}}`,
 	"have 16385 bytes together":           `{"request":{"id":1,"action":"send","message":{"topic":"t","data":"` + strings.Repeat("x", 16384) + `"}}}`,

@@ -23,7 +23,9 @@ const (
 	// and how many outcomes a session stores.
 	MaxPendingRequests = 32
 	// MaxParticipants limits the live sessions of a room's visible participants.
-	MaxParticipants = 100
+	MaxParticipants = 250
+	// MaxRoomTracks limits the live tracks of all of them together.
+	MaxRoomTracks = 800
 	// MaxTracksPerParticipant limits the live tracks of a session.
 	MaxTracksPerParticipant = 8
 	// MaxSuspects limits Hello.Suspects.

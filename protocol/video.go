@@ -10,7 +10,7 @@ const (
 	// MaxLayers limits the spatial layers of a simulcast track.
 	MaxLayers = 3
 	// MaxPreferences limits Preferences.Tracks.
-	MaxPreferences = MaxParticipants * MaxTracksPerParticipant
+	MaxPreferences = MaxRoomTracks
 )
 
 // Preferences tell a replica how to divide the client's bandwidth among its videos. They replace the previous

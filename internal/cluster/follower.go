@@ -44,6 +44,8 @@ type follower struct {
 	polledAt                   time.Duration
 	// firstSequence is the last event of the first feed. The replica has no earlier state of this epoch.
 	firstSequence uint64
+	// sentOrder is the last replica.Follow.SpeakerOrder.
+	sentOrder []string
 }
 
 func (f *follower) markDue() {
@@ -60,6 +62,9 @@ func (f *follower) takeFeed() FeedRoom {
 		follow.Batches = f.unsent
 	default:
 		follow.Snapshot = committed.State.EncodeSnapshot()
+	}
+	if follow.Snapshot != nil || !slices.Equal(f.sentOrder, f.room.speakerOrder) {
+		follow.SpeakerOrder, f.sentOrder = f.room.speakerOrder, f.room.speakerOrder
 	}
 	if !f.wasSent {
 		f.firstSequence = committed.State.Sequence
@@ -93,6 +98,13 @@ func (r *runningRoom) setLinkLimits(limits replica.LinkLimits) {
 		r.standby.markDue()
 	}
 	r.linkLimits = limits
+}
+
+func (r *runningRoom) setSpeakerOrder(order []string) {
+	if r.standby != nil && !slices.Equal(order, r.speakerOrder) {
+		r.standby.markDue()
+	}
+	r.speakerOrder = order
 }
 
 // updateStandby feeds the target of the room's handover, or else the node that placement has chosen.

@@ -211,6 +211,7 @@ func (input ReplicaReport) applyTo(a *Agent) {
 	case running != nil:
 		a.handleRoomSize(running, input.Report.Size)
 		running.setLinkLimits(input.Report.LinkLimits)
+		running.setSpeakerOrder(input.Report.SpeakerOrder)
 	}
 	a.removeLimitIfCurrent(local)
 }

@@ -36,8 +36,9 @@ type runningRoom struct {
 	// isClaimRequested tells that a Handover of this epoch has been sent, and may still arrive.
 	isClaimRequested bool
 
-	committed  replica.Committed
-	linkLimits replica.LinkLimits
+	committed    replica.Committed
+	linkLimits   replica.LinkLimits
+	speakerOrder []string
 	// handoverTarget, if set, is fed instead of the node at standbyURL.
 	handoverTarget *store.Node
 	// standby, which may be nil, is among followers. standbyCount counts the namings.

@@ -33,6 +33,7 @@ type Room struct {
 	limitHandler    atomic.Pointer[LimitHandler]
 	demandHandler   atomic.Pointer[DemandHandler]
 	speakerHandler  atomic.Pointer[SpeakerHandler]
+	loudnessHandler atomic.Pointer[LoudnessHandler]
 	qualityHandler  atomic.Pointer[QualityHandler]
 	activityHandler atomic.Pointer[ActivityHandler]
 	transportCount  atomic.Int64

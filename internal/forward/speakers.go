@@ -22,10 +22,19 @@ type SpeakerHandler func(transportIDs []uint64)
 // SetSpeakerHandler replaces the room's handler. A room without one reports nothing.
 func (r *Room) SetSpeakerHandler(handle SpeakerHandler) { r.speakerHandler.Store(&handle) }
 
+// LoudnessHandler takes the loudness in dBov of each transport whose microphone has speech, every 100 ms while there is
+// any and the table has NeedsLoudness, and once after that. It must not block.
+type LoudnessHandler func(loudnessByTransportID map[uint64]float64)
+
+// SetLoudnessHandler replaces the room's handler. A room without one reports nothing.
+func (r *Room) SetLoudnessHandler(handle LoudnessHandler) { r.loudnessHandler.Store(&handle) }
+
 // announcedSpeakers is the last call of the SpeakerHandler.
 type announcedSpeakers struct {
 	transportIDs []uint64
 	announcedAt  time.Time
+	// hasLoudness tells that the last call of the LoudnessHandler had a speaker.
+	hasLoudness bool
 }
 
 // detectSpeech takes audio without a level for loud, unless its payload is silence.
@@ -43,6 +52,7 @@ func (u *uplink) detectSpeech(header *rtp.Header, payloadBytes int) {
 
 // announceSpeakers asks for no timer. In a room that falls silent, a client's next report or check causes a batch.
 func (r *router) announceSpeakers() {
+	r.reportLoudness()
 	handle := r.room.speakerHandler.Load()
 	if handle == nil || r.now.Sub(r.speakers.announcedAt) < speakersInterval {
 		return
@@ -54,7 +64,24 @@ func (r *router) announceSpeakers() {
 		}
 	}
 	if slices.Sort(transportIDs); !slices.Equal(transportIDs, r.speakers.transportIDs) {
-		r.speakers = announcedSpeakers{transportIDs: slices.Clone(transportIDs), announcedAt: r.now}
+		r.speakers.transportIDs, r.speakers.announcedAt = slices.Clone(transportIDs), r.now
 		(*handle)(r.speakers.transportIDs)
+	}
+}
+
+func (r *router) reportLoudness() {
+	handle := r.room.loudnessHandler.Load()
+	if handle == nil || !r.table.NeedsLoudness {
+		return
+	}
+	loudness := map[uint64]float64{}
+	for _, p := range r.peers {
+		if p.speech.IsSpeaking(r.now) {
+			loudness[p.entry.ID] = p.speech.GetLoudness(r.now)
+		}
+	}
+	if len(loudness) > 0 || r.speakers.hasLoudness {
+		r.speakers.hasLoudness = len(loudness) > 0
+		(*handle)(loudness)
 	}
 }

@@ -77,7 +77,7 @@ func (s State) resolveAttributeChange(change protocol.AttributeChange) (effectiv
 		}
 		effective.Participants[identity] = values
 	}
-	return effective, nil
+	return effective, s.checkAttributeCost(effective)
 }
 
 // inheritAttributes returns joining with the values that were set during the session that it replaces, so that a raised

@@ -73,7 +73,7 @@ func (g textGenerator) addLargestSession(t *testing.T, builder *BatchBuilder, ki
 
 func (g textGenerator) buildLargestState(t *testing.T) State {
 	builder := State{Roster: roster.Roster{Sequence: 1 << 40}, IsFinalized: true}.BeginBatch(1<<40, startTime)
-	for range protocol.MaxParticipants {
+	for range protocol.MaxBaseParticipants {
 		g.addLargestSession(t, builder, "")
 	}
 	for range protocol.MaxHiddenParticipants {

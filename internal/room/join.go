@@ -81,6 +81,9 @@ func (b *BatchBuilder) checkJoin(claims auth.Claims, grants auth.Grants, join pr
 	if err := b.State.checkCapacity(claims); err != nil {
 		return err
 	}
+	if err := b.State.checkJoinCost(claims, grants, join.Tracks); err != nil {
+		return err
+	}
 	if !b.State.isKnownIdentity(claims.Identity) && b.State.countKnownIdentities() >= maxKnownIdentities {
 		return protocol.Errorf(protocol.CodeRoomFull, "room has %d present or restricted identities", maxKnownIdentities)
 	}
@@ -124,6 +127,6 @@ func (b *BatchBuilder) checkNewTrack(identity string, grants auth.Grants, ownTra
 	case len(ownTracks) >= protocol.MaxTracksPerParticipant:
 		return protocol.Errorf(protocol.CodeTooManyTracks, "session has %d tracks", len(ownTracks))
 	default:
-		return nil
+		return b.State.checkTrackCount(identity, len(ownTracks)+1)
 	}
 }

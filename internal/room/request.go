@@ -25,6 +25,9 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 	if err := b.checkRequest(session, request); err != nil {
 		return b.appendRejection(session, request.ID, err), true
 	}
+	if err := b.State.checkRequestCost(session.Identity, request); err != nil {
+		return b.appendRejection(session, request.ID, err), true
+	}
 	event := protocol.Event{Type: eventTypeByAction[request.Action], Identity: session.Identity, RequestID: request.ID}
 	outcome = protocol.Outcome{RequestID: request.ID, Sequence: b.State.Sequence + 1}
 	switch request.Action {

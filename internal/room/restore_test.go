@@ -199,7 +199,7 @@ func joinAtLimits(builder *BatchBuilder, hash SecretHash, index int) {
 func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	const maxRequestBytes, maxBatchRecords = 3 << 19, 128
 	builder := State{Roster: roster.Roster{Sequence: 1 << 40}}.BeginBatch(1<<40, startTime)
-	for index := range protocol.MaxParticipants {
+	for index := range protocol.MaxBaseParticipants {
 		hash := HashSecret(strconv.Itoa(index))
 		joinAtLimits(builder, hash, index)
 		for range protocol.MaxPendingRequests {
@@ -219,7 +219,7 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	state := builder.State
 	require.Len(t, state.restrictions, maxRestrictions)
 	require.Len(t, state.receipts, maxReceipts)
-	require.Len(t, state.sessions, protocol.MaxParticipants)
+	require.Len(t, state.sessions, protocol.MaxBaseParticipants)
 	require.Len(t, state.ended, maxEndedSessions)
 	// Copies stand in for the restrictions that only present participants can get.
 	state.restrictions = append(state.restrictions, state.restrictions[:maxKnownIdentities-maxRestrictions]...)
@@ -239,7 +239,7 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 		for track := range state.Subscriptions(participant.Identity) {
 			participant.Exceptions = append(participant.Exceptions, track.ID)
 		}
-		require.Len(t, participant.Exceptions, (protocol.MaxParticipants-1)*protocol.MaxTracksPerParticipant)
+		require.Len(t, participant.Exceptions, (protocol.MaxBaseParticipants-1)*protocol.MaxTracksPerParticipant)
 		participants[index] = participant
 	}
 	state.Roster = roster.New(state.Sequence, participants)
@@ -248,7 +248,7 @@ func TestLargestCommitFitsTheStoreRequestLimit(t *testing.T) {
 	require.Less(t, snapshotBytes+batchBytes, maxRequestBytes)
 	// With topics and attribute keys in the grants, an owner may have to postpone the snapshot to a small batch.
 	const grantBytes = 2 * (protocol.MaxTopicListBytes + protocol.MaxAttributeGrantBytes)
-	require.Less(t, snapshotBytes+protocol.MaxParticipants*grantBytes+maxGrantedTopicBytes, store.MaxCommitBytes)
+	require.Less(t, snapshotBytes+protocol.MaxBaseParticipants*grantBytes+maxGrantedTopicBytes, store.MaxCommitBytes)
 }
 
 // readFormat1Log returns a log of two batches with a snapshot at index 2. The file represents

@@ -13,7 +13,7 @@ const (
 	maxRestrictions = 1000
 	// maxKnownIdentities limits the identities that have a restriction or a session, which bounds a snapshot.
 	// Only joins are checked against it, so a present participant can always be moderated.
-	maxKnownIdentities = maxRestrictions + 2*protocol.MaxParticipants
+	maxKnownIdentities = maxRestrictions + protocol.MaxParticipants + protocol.MaxHiddenParticipants + 1
 )
 
 // Restriction is what moderators have decided about one identity. It outlives the identity's sessions.

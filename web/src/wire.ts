@@ -25,6 +25,7 @@ export const MAX_ASSIGNMENT_BYTES = 32768;
 export const MAX_ATTRIBUTE_CHANGE_BYTES = 32768;
 export const MAX_ATTRIBUTE_CHANGE_KEYS = 512;
 export const MAX_ATTRIBUTE_GRANT_BYTES = 256;
+export const MAX_BASE_PARTICIPANTS = 100;
 export const MAX_CONTENT_BYTES = 16384;
 export const MAX_EARLY_CONNECTIONS = 2;
 export const MAX_EARLY_HELLO_BYTES = 3072;
@@ -35,13 +36,18 @@ export const MAX_MESSAGE_BYTES = 1048576;
 export const MAX_NAME_BYTES = 256;
 export const MAX_PARTICIPANT_ATTRIBUTE_BYTES = 2048;
 export const MAX_PARTICIPANT_ATTRIBUTES = 32;
-export const MAX_PARTICIPANTS = 100;
+export const MAX_PARTICIPANTS = 250;
 export const MAX_PENDING_REQUESTS = 32;
 export const MAX_PREFERENCES = 800;
-export const MAX_RECIPIENTS = 100;
+export const MAX_RECIPIENTS = 250;
 export const MAX_ROOM_ATTRIBUTE_BYTES = 32768;
 export const MAX_ROOM_ATTRIBUTES = 128;
+export const MAX_ROOM_TRACKS = 800;
+export const MAX_ROSTER_BYTES = 262144;
 export const MAX_SECRET_BYTES = 128;
+export const MAX_SELECTED_AUDIO = 12;
+export const MAX_SELECTED_VIDEO = 25;
+export const MAX_SMALL_ROOM_SIZE = 50;
 export const MAX_SUSPECTS = 16;
 export const MAX_TOPIC_LIST_BYTES = 256;
 export const MAX_TRACKS_PER_PARTICIPANT = 8;
@@ -212,6 +218,7 @@ export interface Heartbeat {
 
 export interface Paused {
   track_ids: string[];
+  selection?: Selection;
 }
 
 export interface Layers {
@@ -381,6 +388,11 @@ export interface Continuation {
   transport_id: number;
   candidates: string[];
   checked?: boolean;
+}
+
+export interface Selection {
+  audio?: string[];
+  video?: string[];
 }
 
 export interface ParticipantQuality {

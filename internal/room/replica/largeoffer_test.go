@@ -11,7 +11,7 @@ import (
 )
 
 func TestAnswerTimeoutGrowsWithTheOffer(t *testing.T) {
-	for trackCount, timeout := range map[int]time.Duration{20: 3 * time.Second, 78: 11700 * time.Millisecond} {
+	for trackCount, timeout := range map[int]time.Duration{20: 3 * time.Second, 49: 7350 * time.Millisecond} {
 		f := newFixture(t)
 		for index := range trackCount {
 			f.joinRoom("student" + strconv.Itoa(index))

@@ -36,4 +36,7 @@ func (r *Replica) handlePreferences(session *session, preferences protocol.Prefe
 	}
 	session.preferences = table.Preferences{Default: table.Preference(preferences.Default), Tracks: tracks}
 	session.transport.entry, r.tableChanged = nil, true
+	if r.ranking.isLarge {
+		r.refreshSubscriptions(session)
+	}
 }

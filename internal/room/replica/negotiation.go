@@ -26,7 +26,7 @@ func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOf
 	switch {
 	case session.connection == nil:
 	case keptTransport:
-		if len(session.transport.pausedTrackIDs) > 0 {
+		if session.transport.hasPauses() {
 			r.sendPaused(session)
 		}
 		r.sendLayers(session)
@@ -61,6 +61,7 @@ func (r *Replica) handleNegotiation(session *session, message protocol.Negotiati
 // advanceNegotiation offers a changed intent, and detects a stuck negotiation.
 func (r *Replica) advanceNegotiation(session *session) {
 	transport := session.transport
+	r.announceSelection(session)
 	r.sendOfferIfDue(session)
 	r.offerIdleSectionIfDue(session)
 	// A silent client is not stuck: it may come back and answer.

@@ -13,5 +13,11 @@ func (r *Replica) handlePaused(paused Paused) {
 
 func (r *Replica) sendPaused(session *session) {
 	trackIDs := append([]string{}, session.transport.pausedTrackIDs...) // An empty set is [], not null.
-	r.sendToSession(session, protocol.ServerMessage{Paused: &protocol.Paused{TrackIDs: trackIDs}})
+	r.sendToSession(session, protocol.ServerMessage{Paused: &protocol.Paused{TrackIDs: trackIDs, Selection: session.transport.selection.announced}})
+	session.transport.needsAnnouncement = false
+}
+
+// hasPauses reports whether a Welcome, which clears the client's pauses, must be followed by sendPaused.
+func (t *transport) hasPauses() bool {
+	return len(t.pausedTrackIDs) > 0 || !t.selection.announced.IsZero()
 }

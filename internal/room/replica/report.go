@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/selection"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -18,9 +19,10 @@ type Report struct {
 	Position Position
 	// IsOwner is cleared by a Demote, by the store's fence, and by the deletion or release of the room.
 	IsOwner bool
-	// Size and LinkLimits are set by an owner.
-	Size       Size
-	LinkLimits LinkLimits
+	// Size, LinkLimits and SpeakerOrder are set by an owner.
+	Size         Size
+	LinkLimits   LinkLimits
+	SpeakerOrder selection.Order
 
 	// The other fields are set by a replica that does not own the room.
 
@@ -47,14 +49,14 @@ type awaitedClient struct{ id, heardID int64 }
 func (r *Replica) publishReport() {
 	report := Report{Position: r.position, IsOwner: r.writer != nil}
 	if report.IsOwner {
-		report.Size, report.LinkLimits = r.writer.getSize(), r.collectLinkLimits()
+		report.Size, report.LinkLimits, report.SpeakerOrder = r.writer.getSize(), r.collectLinkLimits(), r.ranking.order
 	} else {
 		r.describeLinks(&report)
 	}
 	previous := r.reported
 	if report.Position != previous.Position || report.IsOwner != previous.IsOwner || report.Size != previous.Size ||
 		report.IsNegotiating != previous.IsNegotiating || report.HasSingleLinkClient != previous.HasSingleLinkClient ||
-		report.HeardID != previous.HeardID || !maps.Equal(report.LinkLimits, previous.LinkLimits) ||
+		report.HeardID != previous.HeardID || !maps.Equal(report.LinkLimits, previous.LinkLimits) || !slices.Equal(report.SpeakerOrder, previous.SpeakerOrder) ||
 		report.SilentCount != previous.SilentCount || report.IsOwnerSilent != previous.IsOwnerSilent || !slices.Equal(report.Waiting, previous.Waiting) {
 		r.reported, r.effects.Report = report, &report
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/selection"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -34,6 +35,8 @@ type Follow struct {
 	Batches  [][]byte `json:"batches,omitempty"`
 	// LinkLimits are the owner's current ones.
 	LinkLimits LinkLimits `json:"link_limits,omitempty"`
+	// SpeakerOrder is the owner's, in a large room. It is set with a snapshot, and when it has changed.
+	SpeakerOrder selection.Order `json:"speaker_order,omitempty"`
 }
 
 // Activate is the Input that makes a standby ask the publishers to send to it, before it owns the room.
@@ -94,6 +97,7 @@ func (input Follow) applyTo(r *Replica) {
 			return
 		}
 	}
+	r.followOrder(input.SpeakerOrder)
 }
 
 func (r *Replica) followBatch(data []byte) error {
@@ -115,6 +119,7 @@ func (r *Replica) replaceState(state room.State, position Position) {
 	r.state, r.position = state, position
 	r.reconcileSessions(0)
 	r.assignSyncGroups()
+	r.refreshRanking(nil)
 	for _, session := range r.sessions {
 		if session.transport != nil {
 			r.refreshSubscriptions(session)

@@ -7,6 +7,7 @@ import (
 
 // Size has the counts on which a room's placement depends.
 type Size struct {
+	// SubscriptionCount omits what exceeds the limits of a large room's selections.
 	ParticipantCount, SubscriptionCount int
 	// ReconnectingCount is the number of participants that cannot follow a move: they are within their resume
 	// window, or have only media.
@@ -17,11 +18,18 @@ type Size struct {
 	RelayURL string
 }
 
-// measureSize takes time proportional to the number of subscriptions in state.
+// measureSize takes time proportional to Size.SubscriptionCount.
 func measureSize(state room.State) (size Size) {
+	isLarge := state.IsLarge()
 	for _, participant := range state.Participants() {
 		size.ParticipantCount++
-		size.SubscriptionCount += state.CountSubscriptions(participant.Identity)
+		var count int
+		for range state.Subscriptions(participant.Identity) {
+			if count++; isLarge && count == protocol.MaxSelectedAudio+protocol.MaxSelectedVideo {
+				break
+			}
+		}
+		size.SubscriptionCount += count
 		if participant.Presence == protocol.PresenceReconnecting {
 			size.ReconnectingCount++
 		}

@@ -33,7 +33,7 @@ func (r *Replica) sendSpeakers(session *session) {
 	} else if len(r.state.Room.Groups) > 0 {
 		speakers = slices.DeleteFunc(slices.Clone(speakers), func(speaker string) bool { return !r.isInAudience(session, speaker) })
 	}
-	if !slices.Equal(speakers, session.connection.sentSpeakers) {
+	if speakers = r.limitSpeakers(session, speakers); !slices.Equal(speakers, session.connection.sentSpeakers) {
 		session.connection.sentSpeakers = speakers
 		r.sendToSession(session, protocol.ServerMessage{Speakers: &protocol.Speakers{Identities: speakers}})
 	}

@@ -12,6 +12,7 @@ func (r *Replica) publishTable() {
 		return
 	}
 	next := table.Table{Transports: make([]table.Transport, 0, len(r.sessions)), Activation: table.Activation(r.activation)}
+	next.NeedsLoudness = r.ranking.isLarge && r.isActive()
 	for _, session := range r.sessions {
 		if session.transport == nil {
 			continue

@@ -23,7 +23,10 @@ type transport struct {
 	negotiator               *negotiation.Negotiator
 	// codecs is protocol.Hello.Codecs.
 	codecs []protocol.Codec
-	// subscriptions are the committed ones that the client decodes, which the negotiated streams follow with a delay.
+	// selection is announced once needsAnnouncement is cleared.
+	selection         transportSelection
+	needsAnnouncement bool
+	// subscriptions are the committed and selected ones that the client decodes, which the negotiated streams follow with a delay.
 	subscriptions  []negotiation.Track
 	pausedTrackIDs []string
 	linkLimit      float64
@@ -84,16 +87,20 @@ func (r *Replica) replaceTransport(session *session, attach Attach, resumed bool
 
 // refreshMedia derives what committed events change in SDP intent and forwarding.
 func (r *Replica) refreshMedia(events []protocol.Event) {
+	if !slices.ContainsFunc(events, changesMedia) {
+		return
+	}
 	r.assignSyncGroups()
+	r.refreshRanking(events)
 	for _, session := range r.sessions {
 		affectsSession := func(event protocol.Event) bool {
 			switch event.Type {
-			case protocol.EventPresence, protocol.EventMessage, protocol.EventAttributes, protocol.EventRecording:
-				return false
-			case protocol.EventMuted, protocol.EventUnmuted, protocol.EventSubscribed, protocol.EventUnsubscribed:
+			case protocol.EventMuted, protocol.EventUnmuted:
+				return event.Identity == session.identity || r.ranking.isLarge
+			case protocol.EventSubscribed, protocol.EventUnsubscribed:
 				return event.Identity == session.identity
 			default:
-				return true
+				return changesMedia(event)
 			}
 		}
 		if session.transport != nil && slices.ContainsFunc(events, affectsSession) {
@@ -102,14 +109,20 @@ func (r *Replica) refreshMedia(events []protocol.Event) {
 	}
 }
 
+func changesMedia(event protocol.Event) bool {
+	switch event.Type {
+	case protocol.EventPresence, protocol.EventMessage, protocol.EventAttributes, protocol.EventRecording:
+		return false
+	default:
+		return true
+	}
+}
+
 func (r *Replica) refreshSubscriptions(session *session) {
 	transport := session.transport
 	transport.entry, r.tableChanged = nil, true
 	r.trackBuffer = r.trackBuffer[:0]
-	for track := range r.state.Subscriptions(session.identity) {
-		if !track.IsDecodable(transport.codecs) {
-			continue
-		}
+	for _, track := range r.listSelectedTracks(session) {
 		r.trackBuffer = append(r.trackBuffer, negotiation.Track{
 			ID: track.ID, Codec: codec.GetForTrack(track), IsStereo: track.Kind == protocol.KindScreenAudio, SyncGroup: r.syncGroups[track.ID],
 		})
@@ -119,8 +132,12 @@ func (r *Replica) refreshSubscriptions(session *session) {
 	}
 	transport.subscriptions = append(transport.subscriptions[:0], r.trackBuffer...)
 	transport.negotiator.SetIntent(transport.subscriptions)
-	if !transport.needsOffer {
-		transport.needsOffer, transport.intentChangedAt = true, r.uptime
+	transport.requestOffer(r.uptime)
+}
+
+func (t *transport) requestOffer(uptime time.Duration) {
+	if !t.needsOffer {
+		t.needsOffer, t.intentChangedAt = true, uptime
 	}
 }
 

@@ -96,7 +96,7 @@ func (w *writer) welcomeLinks() {
 		w.replica.addSessionTransition(session, TransitionSessionAttached, reasonResumed, "")
 		w.replica.sendToSession(session, protocol.ServerMessage{Welcome: w.replica.buildWelcome(session)})
 		w.replica.sendEvents(session, w.log.getEventsAfter(session.appliedSequence))
-		if len(session.transport.pausedTrackIDs) > 0 {
+		if session.transport.hasPauses() {
 			w.replica.sendPaused(session)
 		}
 	}

@@ -13,12 +13,13 @@ import (
 // spareGroupBit separates the synchronization groups of spare streams from those of Track.SyncGroup.
 const spareGroupBit = 1 << 31
 
-// KeepSpareStreams makes this and every later offer leave at least count spare streams. Only the impolite side may call it.
-// A peer that declines one gets none from then on.
-func (n *Negotiator) KeepSpareStreams(count int) {
-	if count > n.intent.spareCount {
+// KeepSpareStreams makes every later offer leave at least count spare streams, and reports whether that changes the intent.
+// Only the impolite side may call it. A peer that declines one gets none from then on.
+func (n *Negotiator) KeepSpareStreams(count int) (isChanged bool) {
+	if isChanged = count > n.intent.spareCount; isChanged {
 		n.intent.spareCount, n.intent.dirty = count, true
 	}
+	return isChanged
 }
 
 func (s *source) isSpare() bool { return s.ssrc != 0 && s.trackID == "" }

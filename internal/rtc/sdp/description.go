@@ -11,7 +11,7 @@ import (
 
 // maxSections limits the sections of a parsed description. A section keeps its kind, so a full
 // room can need one audio and one video section per track. The rest is for rejected sections.
-const maxSections = 2*protocol.MaxParticipants*protocol.MaxTracksPerParticipant + 400
+const maxSections = 2*protocol.MaxRoomTracks + 400
 
 // ProtocolSRTP is the transport protocol of an audio or video section in a JSEP offer.
 const ProtocolSRTP = "UDP/TLS/RTP/SAVPF"

@@ -19,6 +19,8 @@ type Table struct {
 	// other value on every transport. While it is zero, the engine still forwards and repairs what arrives, but
 	// sends nothing for an idle stream.
 	Activation Activation
+	// NeedsLoudness asks the engine to report how loud each speaker is.
+	NeedsLoudness bool
 	// Sequence is the room's last event that the table reflects. ChangedAt is at least the last one that has changed a
 	// track, a mute, a grant or a subscription.
 	Sequence, ChangedAt uint64

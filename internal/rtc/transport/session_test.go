@@ -154,7 +154,7 @@ func TestRTCPIsSplitAuthenticatedAndParsed(t *testing.T) {
 func TestRTCPReplayIsRejectedWithOneSenderSSRCPerSection(t *testing.T) {
 	session := newLoopbackSession(t)
 	var datagrams datagramList
-	for ssrc := range uint32(protocol.MaxParticipants * protocol.MaxTracksPerParticipant) {
+	for ssrc := range uint32(protocol.MaxRoomTracks) {
 		session.feedbackSSRC = ssrc
 		require.NoError(t, session.SendRTCP([]rtcp.Packet{&rtcp.PictureLossIndication{}}, &datagrams))
 	}

@@ -1,7 +1,6 @@
 package clientstate
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/protocol"
@@ -56,10 +55,10 @@ func (c *Client) selectActiveLink() {
 	c.activeLink = best
 
 	var selection SelectTransports
-	var pausedTrackIDs []string
+	var paused *protocol.Paused
 	if best != nil {
 		selection.SendID, selection.URL, selection.Activation = best.transport.id, best.node.URL, best.activation
-		pausedTrackIDs = best.pausedTrackIDs
+		paused = best.paused
 	}
 	if c.primary != nil {
 		selection.PrimaryID = c.ownerLink.transport.id
@@ -68,9 +67,8 @@ func (c *Client) selectActiveLink() {
 		c.selection = selection
 		c.emit(selection)
 	}
-	if !slices.Equal(pausedTrackIDs, c.pausedTrackIDs) {
-		c.pausedTrackIDs = pausedTrackIDs
-		c.emit(PausedChanged{TrackIDs: pausedTrackIDs})
+	if c.pauses.update(paused, c.roster, c.welcome) {
+		c.emit(PausedChanged{TrackIDs: c.pauses.trackIDs})
 	}
 }
 

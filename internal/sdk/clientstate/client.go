@@ -92,9 +92,9 @@ type Client struct {
 	servedAt time.Duration
 	// mediaDeadline is when the media of activeLink counts as silent.
 	mediaDeadline time.Duration
-	// selection and pausedTrackIDs are the last ones that were reported.
-	selection      SelectTransports
-	pausedTrackIDs []string
+	// selection and pauses are the last ones that were reported.
+	selection SelectTransports
+	pauses    pauseSet
 
 	// speakers are the last ones that were reported.
 	speakers []string

@@ -21,7 +21,7 @@ type link struct {
 	activation protocol.Activation
 	// activationReceivedAt is when one last arrived on the media path, or nil.
 	activationReceivedAt *time.Duration
-	pausedTrackIDs       []string
+	paused               *protocol.Paused
 	layerCounts          map[string]int
 	usedAt               time.Duration
 }
@@ -86,7 +86,7 @@ func (c *Client) attachLink(welcomed *attempt, welcome protocol.Welcome) *link {
 		c.links = append(c.links, attached)
 	}
 	attached.connection = &connection{generation: welcomed.generation, receivedAt: c.uptime, nextPingAt: c.uptime + protocol.PingInterval}
-	attached.pausedTrackIDs, attached.usedAt = nil, c.uptime
+	attached.paused, attached.usedAt = nil, c.uptime
 	c.restartPreferences(attached)
 	return attached
 }
@@ -103,13 +103,13 @@ func (c *Client) handleLinkMessage(l *link, message protocol.ServerMessage) {
 	}
 	switch {
 	case message.Welcome != nil && message.Epoch >= c.epoch:
-		l.pausedTrackIDs = nil
+		l.paused = nil
 		c.restartPreferences(l)
 		c.acceptOwner(l, message.Epoch, *message.Welcome, 0)
 	case message.Negotiation != nil:
 		c.handleNegotiation(l, *message.Negotiation)
 	case message.Paused != nil:
-		l.pausedTrackIDs = message.Paused.TrackIDs
+		l.paused = message.Paused
 	case message.Speakers != nil:
 		l.connection.speakers = message.Speakers.Identities
 	case message.Quality != nil:

@@ -114,6 +114,7 @@ func (r *room) runChecks() Result {
 		r.checkPresence(c)
 		r.checkNegotiation(c)
 		r.checkStreams(c)
+		r.checkTrackSelections(c)
 		if !c.Observer {
 			r.checkRestores(c)
 			r.measureClient(c)
@@ -168,6 +169,7 @@ func (m *Measurements) add(other Measurements) {
 	m.Rooms = append(m.Rooms, other.Rooms...)
 	m.Playout.add(other.Playout)
 	m.Publish = append(m.Publish, other.Publish...)
+	m.Unmute = append(m.Unmute, other.Unmute...)
 	m.Join = append(m.Join, other.Join...)
 	m.Ack = append(m.Ack, other.Ack...)
 	m.CollisionSettle = append(m.CollisionSettle, other.CollisionSettle...)

@@ -51,6 +51,8 @@ type client struct {
 
 	// pauseRecords have the paused tracks of the selected link after each change. A welcome has none.
 	pauseRecords []*history.Record
+	// trackSelections are derived from them by resolveStreams.
+	trackSelections []trackSelection
 	// downlinks are the changes of its rate limit. saturated is when that limit could not carry its
 	// subscriptions, and congested adds probeAllowance.
 	downlinks            []*history.Record

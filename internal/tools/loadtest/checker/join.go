@@ -28,7 +28,7 @@ func (r *room) checkJoinOutcome(c *client) {
 // mayRefuseJoin reports whether the error of the join of c can answer a valid token. checkAdmission judges a moderator's refusals.
 func (r *room) mayRefuseJoin(c *client) bool {
 	code := c.joinReturn.Error.Code
-	return code == protocol.CodeBanned || code == protocol.CodeTokenRevoked || code == protocol.CodeRoomFull && len(r.clients) > protocol.MaxParticipants
+	return code == protocol.CodeBanned || code == protocol.CodeTokenRevoked || code == protocol.CodeRoomFull && len(r.clients) > protocol.MaxBaseParticipants
 }
 
 func (r *room) isJoinAbandoned(c *client) bool {

@@ -25,6 +25,7 @@ func (r *room) measureClient(c *client) {
 		measurements.Join = append(measurements.Join, joined-c.joinCall.Time)
 	}
 	measurements.Publish = append(measurements.Publish, c.listPublishTimes()...)
+	measurements.Unmute = append(measurements.Unmute, c.listUnmuteTimes()...)
 	measurements.Playout.add(r.measurePlayout(c))
 }
 

@@ -65,7 +65,9 @@ type Measurements struct {
 	Join []time.Duration
 	// Publish has, per subscriber, the time from a publish call until the track delivered usable media.
 	Publish []time.Duration
-	Ack     []time.Duration
+	// Unmute is the same for the unmute call of an audio track.
+	Unmute []time.Duration
+	Ack    []time.Duration
 	// CollisionSettle omits the collisions that span an outage. Those are in CollisionSettleAcrossOutage.
 	CollisionSettle             []time.Duration
 	CollisionSettleAcrossOutage []time.Duration

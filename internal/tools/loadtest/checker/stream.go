@@ -102,6 +102,8 @@ type stream struct {
 	subscriber *client
 	// pauses are the announced periods in which the node withheld the stream.
 	pauses intervalSet
+	// excluded are the periods in which the subscriber's selection lacked the track. No subscription is active then.
+	excluded intervalSet
 	// declined is when an SDK dropped the stream for its user, whatever the room's state was. withheld adds the time in
 	// which the subscriber had no owner from which to learn of the stream.
 	declined, withheld intervalSet
@@ -157,6 +159,7 @@ func (r *room) resolveStreams(c *client) {
 			s.requests = append(s.requests, q)
 		}
 	}
+	c.trackSelections = c.listTrackSelections()
 	for trackID, s := range c.streams {
 		s.track, s.subscriber = r.getTrack(trackID), c
 		slices.SortStableFunc(s.runs, func(a, b *history.Record) int { return cmp.Compare(a.Packets.First, b.Packets.First) })
@@ -173,6 +176,7 @@ func (r *room) resolveStreams(c *client) {
 		}
 		s.declined = s.findDeclinedPeriods()
 		s.withheld = s.findWithheldPeriods()
+		s.applyTrackSelections(c.trackSelections)
 	}
 	c.resolveAudioPauses()
 }

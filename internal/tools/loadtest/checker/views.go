@@ -106,20 +106,20 @@ func (r *room) listQuietViews(log *eventLog) []*quietView {
 			first, since = c.getAppliedSequence(r.quiet.start), r.quiet.start
 		}
 		descriptions := c.signaling.descriptions.listInEffect(interval{since, c.end})
-		describeTracks := func(state roster) string { return describeTrackMismatch(descriptions, state.listTracks(c.Identity)) }
+		describeTracks := func(state roster) string { return r.describeTrackMismatch(c, descriptions, state) }
 		views = append(views,
 			&quietView{client: c, record: c.roster, first: first, last: last, describeMismatch: c.describeRosterMismatch},
 			&quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: describeTracks})
 		if link := r.findStandbyLink(c, r.quiet.start); link != nil && getTime(link.closed) > c.roster.Time {
-			views = append(views, newStandbyView(c, link.transport.descriptions.listInEffect(interval{since, c.end}), first, last))
+			views = append(views, r.newStandbyView(c, link.transport.descriptions.listInEffect(interval{since, c.end}), first, last))
 		}
 	}
 	return views
 }
 
-func newStandbyView(c *client, descriptions []description, first, last uint64) *quietView {
+func (r *room) newStandbyView(c *client, descriptions []description, first, last uint64) *quietView {
 	return &quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: func(state roster) string {
-		if mismatch := describeTrackMismatch(descriptions, state.listTracks(c.Identity)); mismatch != "" {
+		if mismatch := r.describeTrackMismatch(c, descriptions, state); mismatch != "" {
 			return "standby link's " + mismatch
 		}
 		return ""
@@ -150,8 +150,12 @@ func (c *client) describeRosterMismatch(expected roster) string {
 	return ""
 }
 
-// describeTrackMismatch returns "" if one of descriptions has exactly the expected tracks.
-func describeTrackMismatch(descriptions []description, expected [sideCount][]string) string {
+// describeTrackMismatch returns "" if one of descriptions has exactly the tracks that c should have in state.
+func (r *room) describeTrackMismatch(c *client, descriptions []description, state roster) string {
+	expected := state.listTracks(c.Identity)
+	if state.isLargeFor(c.Identity) {
+		return r.describeSelectedMismatch(c, descriptions, state, expected)
+	}
 	for _, candidate := range descriptions {
 		if slices.EqualFunc(candidate.tracks[:], expected[:], slices.Equal) {
 			return ""

@@ -74,7 +74,7 @@ func (p *Participant) GetStatus() Status {
 // CheckSettled returns why the participant has not converged, or nil. A participant with a session
 // has converged when it is connected and idle, sees everyone as connected, and has received from
 // each unmuted subscription a packet that was sent after since. A track may stay paused only on a lossy link, or in
-// a room that exceeds its node.
+// a room that is large or exceeds its node.
 func (p *Participant) CheckSettled(since history.Time) error {
 	switch status, session := p.GetStatus(), p.session.Load(); {
 	case status.Stage == StageNew || status.Stage == StageEnded:
@@ -106,7 +106,7 @@ func (p *Participant) checkRoster(roster []protocol.Participant, pausedTrackIDs 
 			isSubscribed := index != selfIndex && self.AutoSubscribe != slices.Contains(self.Exceptions, track.ID)
 			switch isPaused := slices.Contains(pausedTrackIDs, track.ID); {
 			case !isSubscribed || track.Muted:
-			case isPaused && !p.Plan.Network.IsLossy() && !p.Plan.Group.ExceedsNode:
+			case isPaused && !p.Plan.Network.IsLossy() && !p.Plan.Group.ExceedsNode && len(roster) <= protocol.MaxSmallRoomSize:
 				return fmt.Errorf("%s track %s of %s is paused", track.Kind, track.ID, member.Identity)
 			case !isPaused && !p.Meter.hasPacketSentAfter(track.ID, since):
 				return fmt.Errorf("%s track %s of %s delivers no packets", track.Kind, track.ID, member.Identity)

@@ -47,6 +47,7 @@ type Verdict struct {
 
 	Join                        distribution.Summary `json:"join_ms"`
 	Publish                     distribution.Summary `json:"publish_ms"`
+	Unmute                      distribution.Summary `json:"unmute_ms"`
 	Ack                         distribution.Summary `json:"ack_ms"`
 	CollisionSettle             distribution.Summary `json:"collision_settle_ms"`
 	CollisionSettleAcrossOutage distribution.Summary `json:"collision_settle_across_outage_ms"`
@@ -206,6 +207,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 
 		Join:                        distribution.Summarize(measured.Join),
 		Publish:                     distribution.Summarize(measured.Publish),
+		Unmute:                      distribution.Summarize(measured.Unmute),
 		Ack:                         distribution.Summarize(measured.Ack),
 		CollisionSettle:             distribution.Summarize(measured.CollisionSettle),
 		CollisionSettleAcrossOutage: distribution.Summarize(measured.CollisionSettleAcrossOutage),

@@ -111,6 +111,7 @@ func (v *Verdict) writeLatencies(text *strings.Builder) {
 	writeHeading(text, "Latency (ms)")
 	writeRow(text, "join", v.Join)
 	writeRow(text, "publish", v.Publish)
+	writeRow(text, "unmute", v.Unmute)
 	writeRow(text, "acknowledgement", v.Ack)
 	writeRow(text, "collision settle", v.CollisionSettle)
 }

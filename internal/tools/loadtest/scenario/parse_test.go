@@ -92,7 +92,7 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{"store_members: 5", "store_members: 1", "line 33: events[5]: wipe needs a quorum"},
 		{"kbps: 24", "kbps: 500", "has packets of 2500 bytes"},
 		{"count: 10", "count: 20000", "have 160000 participants, the limit is 100000"},
-		{"max: 8", "max: 2", `line 12: rooms[0].size.max: got "2", expected an integer from 3 to 99`},
+		{"max: 8", "max: 2", `line 12: rooms[0].size.max: got "2", expected an integer from 3 to 249`},
 		{"node: 0", "node: 4", `rooms[0].node: got "4"`},
 		{"end_at: 25s", "end_at: 4s", `rooms[0].end_at: got "4s", expected a duration from 5s to 30s`},
 		{"standby: false", "publish_at: 26s", `rooms[0].publish_at: got "26s", expected a duration from 5s to 25s`},

@@ -1,0 +1,247 @@
+package replica
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/room/selection"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// spareStreamCount microphones can unmute at once, and be heard before the subscriber's answer.
+	spareStreamCount = 4
+	// A change of the order that changes a selection causes up to two offers per client. Those changes are limited to one
+	// per reorderInterval, with a burst of reorderBurst. Unmutes leave half of that burst to speech.
+	reorderInterval = time.Second
+	reorderBurst    = 6 * reorderInterval
+)
+
+// Loudness is the Input that has the loudness in dBov of each table.Transport whose microphone has speech.
+type Loudness struct{ ByTransportID map[uint64]float64 }
+
+// trackRanking is the part of the selections that a large room's clients share.
+type trackRanking struct {
+	isLarge bool
+	// order is decided by the active replica, and speakers is its last Loudness.
+	order    selection.Order
+	speakers selection.Speakers
+	// joined has all identities in the order of their joins, and ranked in that of order.
+	joined, ranked []string
+	// rankByTrackID is the index of each track's publisher in ranked.
+	rankByTrackID map[string]int
+	// budgetFullAt is the uptime at which reorderBurst is available again.
+	budgetFullAt time.Duration
+
+	// These are buffers.
+	selector   selection.Selector
+	subscribed []protocol.Track
+	candidates []selection.Candidate
+}
+
+// transportSelection is the result of the last selection for one transport. It is zero unless the room is large.
+type transportSelection struct {
+	trackIDs  map[string]bool
+	announced protocol.Selection
+	// heardIdentities are the publishers of the selected audio that is not muted.
+	heardIdentities []string
+}
+
+// update follows a change of state.
+func (t *trackRanking) update(state room.State) {
+	if t.isLarge = state.IsLarge(); !t.isLarge {
+		*t = trackRanking{subscribed: t.subscribed}
+		return
+	}
+	// Sessions are sorted by identity, so all replicas break ties alike.
+	sessions := slices.Clone(state.Sessions())
+	slices.SortStableFunc(sessions, func(a, b *room.Session) int { return a.JoinedAt.Compare(b.JoinedAt) })
+	t.joined = t.joined[:0]
+	for _, session := range sessions {
+		t.joined = append(t.joined, session.Identity)
+	}
+	t.setOrder(state, t.order)
+}
+
+func (t *trackRanking) setOrder(state room.State, order selection.Order) {
+	t.order, t.ranked, t.rankByTrackID = order, order.SortIdentities(t.joined), make(map[string]int, len(t.rankByTrackID))
+	for rank, identity := range t.ranked {
+		publisher, _ := state.FindParticipant(identity)
+		for _, track := range publisher.Tracks {
+			t.rankByTrackID[track.ID] = rank
+		}
+	}
+}
+
+// hasBudget reports whether a change of the order would leave reserve of reorderBurst.
+func (t *trackRanking) hasBudget(uptime, reserve time.Duration) bool {
+	return t.budgetFullAt-uptime <= reorderBurst-reorderInterval-reserve
+}
+
+func (t *trackRanking) chargeBudget(uptime time.Duration) {
+	t.budgetFullAt = max(t.budgetFullAt, uptime) + reorderInterval
+}
+
+// selectTracks removes the tracks that are not selected from subscribed. previous is its last result for that transport.
+func (t *trackRanking) selectTracks(subscribed []protocol.Track, preferences table.Preferences, previous transportSelection) ([]protocol.Track, transportSelection) {
+	t.candidates = t.candidates[:0]
+	for _, track := range subscribed {
+		preference := preferences.Tracks[track.ID]
+		if track.Kind.IsVideo() {
+			preference = preferences.GetPreference(track.ID)
+		}
+		t.candidates = append(t.candidates, selection.Candidate{
+			Track: track, Rank: t.rankByTrackID[track.ID], Priority: preference.Priority, IsHidden: preference.Hidden && track.Kind.IsVideo(),
+			IsSelected: previous.trackIDs[track.ID],
+		})
+	}
+	selected, next := subscribed[:0], transportSelection{trackIDs: make(map[string]bool, len(previous.trackIDs)), announced: t.selector.Select(t.candidates)}
+	for index := range t.candidates {
+		if c := &t.candidates[index]; c.IsSelected {
+			selected, next.trackIDs[c.Track.ID] = append(selected, c.Track), true
+			if c.Track.Kind == protocol.KindAudio && !c.Track.Muted {
+				next.heardIdentities = append(next.heardIdentities, t.ranked[c.Rank])
+			}
+		}
+	}
+	return selected, next
+}
+
+// listSelectedTracks returns the tracks to negotiate with session. The result is valid until the next call.
+func (r *Replica) listSelectedTracks(session *session) []protocol.Track {
+	transport, previous := session.transport, session.transport.selection
+	tracks, audioCount := r.ranking.subscribed[:0], 0
+	for track := range r.state.Subscriptions(session.identity) {
+		if track.IsDecodable(transport.codecs) {
+			if tracks = append(tracks, track); track.Kind == protocol.KindAudio {
+				audioCount++
+			}
+		}
+	}
+	r.ranking.subscribed, transport.selection = tracks, transportSelection{}
+	if participant, _ := r.state.FindParticipant(session.identity); r.ranking.isLarge && participant.Kind != protocol.ParticipantRecorder {
+		tracks, transport.selection = r.ranking.selectTracks(tracks, session.preferences, previous)
+		if audioCount > protocol.MaxSelectedAudio && transport.negotiator.KeepSpareStreams(spareStreamCount) {
+			transport.requestOffer(r.uptime)
+		}
+		if slices.ContainsFunc(tracks, func(track protocol.Track) bool {
+			return !previous.trackIDs[track.ID] && !track.Muted && !track.Kind.IsVideo()
+		}) {
+			transport.nextPassiveOfferAt = 0 // A standby cannot hedge that audio before its offer.
+		}
+	}
+	transport.needsAnnouncement = transport.needsAnnouncement || !transport.selection.announced.Equal(previous.announced)
+	return tracks
+}
+
+// announceSelection follows the events and the welcome of its Step, and precedes the offer.
+func (r *Replica) announceSelection(session *session) {
+	if session.transport.needsAnnouncement {
+		r.sendPaused(session)
+		r.sendSpeakers(session)
+	}
+}
+
+// refreshRanking follows events, and precedes the refresh of the subscriptions.
+func (r *Replica) refreshRanking(events []protocol.Event) {
+	t := &r.ranking
+	if t.update(r.state); !t.isLarge || !r.isActive() || !t.hasBudget(r.uptime, reorderBurst/2) {
+		return
+	}
+	order := t.order
+	for _, event := range events {
+		if r.opensMicrophone(event) {
+			order = order.AdvanceUnmuted(order.SortIdentities(t.joined), t.speakers, event.Identity)
+		}
+	}
+	if !slices.Equal(order, t.order) {
+		t.setOrder(r.state, order)
+		if r.countOpenMicrophones() > protocol.MaxSelectedAudio {
+			t.chargeBudget(r.uptime)
+		}
+	}
+}
+
+// opensMicrophone is false for a join, or every join of an unmuted class would change every selection.
+func (r *Replica) opensMicrophone(event protocol.Event) bool {
+	if event.Type != protocol.EventUnmuted && event.Type != protocol.EventPublished {
+		return false
+	}
+	publisher, _ := r.state.FindParticipant(event.Identity)
+	return slices.ContainsFunc(publisher.Tracks, func(track protocol.Track) bool {
+		return isOpenMicrophone(track) && (track.ID == event.TrackID || event.Track != nil && track.ID == event.Track.ID)
+	})
+}
+
+func isOpenMicrophone(track protocol.Track) bool {
+	return track.Kind == protocol.KindAudio && !track.Muted
+}
+
+func (r *Replica) countOpenMicrophones() (count int) {
+	for publisher := range r.state.ParticipantsOfKind("") {
+		if slices.ContainsFunc(publisher.Tracks, isOpenMicrophone) {
+			count++
+		}
+	}
+	return count
+}
+
+func (input Loudness) applyTo(r *Replica) {
+	t := &r.ranking
+	if !t.isLarge || !r.isActive() {
+		return
+	}
+	t.speakers = selection.Speakers{}
+	for _, session := range r.sessions {
+		if session.transport == nil {
+			continue
+		}
+		if loudness, isSpeaking := input.ByTransportID[uint64(session.transport.connection)]; isSpeaking {
+			t.speakers[session.identity] = loudness
+		}
+	}
+	if t.hasBudget(r.uptime, 0) && r.applyOrder(t.order.AdvanceSpeakers(t.ranked, t.speakers)) {
+		t.chargeBudget(r.uptime)
+	}
+}
+
+// applyOrder reports whether order changes any selection.
+func (r *Replica) applyOrder(order selection.Order) (changesSelection bool) {
+	if slices.Equal(order, r.ranking.order) {
+		return false
+	}
+	r.ranking.setOrder(r.state, order)
+	for _, session := range r.sessions {
+		// The order decides nothing for a client whose playable tracks all fit.
+		if transport := session.transport; transport != nil && !transport.selection.announced.IsZero() {
+			previous := transport.selection.trackIDs
+			r.refreshSubscriptions(session)
+			changesSelection = changesSelection || !maps.Equal(previous, transport.selection.trackIDs)
+		}
+	}
+	return changesSelection
+}
+
+// followOrder takes the order of a feed, which is empty unless it has changed.
+func (r *Replica) followOrder(order selection.Order) {
+	if len(order) > 0 && r.ranking.isLarge && !r.isActive() {
+		r.applyOrder(order)
+	}
+}
+
+// limitSpeakers bounds the sorted speakers of a large room to session itself and those whom it hears.
+func (r *Replica) limitSpeakers(session *session, speakers []string) []string {
+	heard := session.transport.selection
+	if heard.trackIDs == nil || len(speakers) <= protocol.MaxSelectedAudio {
+		return speakers
+	}
+	limited := slices.DeleteFunc(append(slices.Clone(heard.heardIdentities), session.identity), func(identity string) bool {
+		_, isSpeaking := slices.BinarySearch(speakers, identity)
+		return !isSpeaking
+	})
+	slices.Sort(limited)
+	return slices.Compact(limited)
+}
