@@ -49,7 +49,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} cannot keep up with its media. Lower its capacity setting or add a node."}
       - alert: RsfuFailover
-        expr: sum by (reason) (increase(rsfu_room_claims_total{reason!~"create|handover|rebalance|reclaim"}[5m])) > 0
+        expr: sum by (reason) (increase(rsfu_room_claims_total{reason!~"create|handover|rebalance|return|reclaim"}[5m])) > 0
         labels: {severity: warning}
         annotations: {summary: "Rooms moved with the reason {{ $labels.reason }}."}
       - alert: RsfuRoomFailed

@@ -108,10 +108,9 @@ type Agent struct {
 	standbyShares map[string]int64
 	overloaded    bool
 
-	planner *planner.Planner
-	moves   map[string]*move // by the name of a running room
-	// handovers are the requests of this Step, one per target and reason.
-	handovers []SendHandover
+	planner   *planner.Planner
+	moves     map[string]*move // by the name of a running room
+	handovers handoverBatch
 	drain     drainState
 
 	effects []Effect

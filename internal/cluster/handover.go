@@ -15,6 +15,18 @@ const (
 	negotiationWaitTimeout = time.Second
 )
 
+// handoverBatch has the calls of one Step, one per target and reason.
+type handoverBatch []SendHandover
+
+// getHandover returns the call to which to add rooms. It is valid until the next call of getHandover.
+func (b *handoverBatch) getHandover(target store.Node, reason store.ClaimReason) *Handover {
+	index := slices.IndexFunc(*b, func(send SendHandover) bool { return send.Target == target && send.Handover.Reason == reason })
+	if index < 0 {
+		index, *b = len(*b), append(*b, SendHandover{Target: target, Handover: Handover{Reason: reason}})
+	}
+	return &(*b)[index].Handover
+}
+
 func (a *Agent) handleRoomHandover(input RoomHandover) {
 	running, move, target := a.findRunning(input.Room), a.moves[input.Room.Name], input.Handover.Target
 	if running == nil {
@@ -34,12 +46,7 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 
 func (a *Agent) requestClaim(running *runningRoom, target store.Node, reason store.ClaimReason, limits replica.LinkLimits) {
 	running.claimDeadline, running.isClaimRequested = a.uptime+handoverTimeout, true
-	index := slices.IndexFunc(a.handovers, func(send SendHandover) bool { return send.Target == target && send.Handover.Reason == reason })
-	if index < 0 {
-		index = len(a.handovers)
-		a.handovers = append(a.handovers, SendHandover{Target: target, Handover: Handover{Reason: reason}})
-	}
-	handover := &a.handovers[index].Handover
+	handover := a.handovers.getHandover(target, reason)
 	if handover.Rooms = append(handover.Rooms, running.id); len(limits) == 0 {
 		return
 	}
@@ -57,14 +64,13 @@ func (a *Agent) sendHandovers() {
 }
 
 func (a *Agent) handleHandover(handover Handover) {
+	a.handleOffers(handover)
 	for _, id := range handover.Rooms {
 		// The sender lacks the store, so it cannot judge the lateness or the budget. It repeats the request.
 		if handover.Reason == store.ClaimIsolated && !a.tryOptionalClaim(id.Name) {
 			continue
 		}
-		if a.routes[id.Name] == nil && !a.acceptsMove(id.Name, handover.Reason) {
-			continue
-		}
+		a.planner.ReleaseReservation(id.Name)
 		route := a.getRoute(id.Name)
 		a.setPendingLoad(route, a.predictRoomLoad(id.Name))
 		route.requestedClaim, route.negotiationDeadline = a.buildClaim(id, handover.Reason, nil), a.uptime+negotiationWaitTimeout

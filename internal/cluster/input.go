@@ -3,6 +3,7 @@ package cluster
 import (
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
@@ -47,6 +48,10 @@ type Handover struct {
 	Reason store.ClaimReason `json:"reason"`
 	// LinkLimits is keyed by room name.
 	LinkLimits map[string]replica.LinkLimits `json:"link_limits,omitempty"`
+	// Offers ask whether the node would take further rooms of Sender. It returns those for which it has reserved load as Accepted.
+	Sender   string          `json:"sender,omitempty"`
+	Offers   []planner.Offer `json:"offers,omitempty"`
+	Accepted []planner.Offer `json:"accepted,omitempty"`
 }
 
 // Input is a Probe or Handover from a peer, one of the types below, or one that is declared beside its mechanism.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -27,9 +28,6 @@ const (
 	orphanTimeout = 5 * time.Second
 	// renewalRetention also covers the duration of a read of the leases.
 	renewalRetention = 2 * orphanTimeout
-
-	// Late leases are common if more than one node, and more than one in commonLatenessDivisor, has one.
-	commonLatenessDivisor = 10
 
 	// degradedTimeout is how long the node's own renewals may fail before the node counts as degraded.
 	degradedTimeout = 600 * time.Millisecond
@@ -163,7 +161,7 @@ func (l *leaseList) recordRead(result ListLeasesResult, own *ownLease, nodes map
 		l.byIncarnation[incarnation] = otherLease{revision: revision, age: own.getAge(revision, l.requestedAt)}
 	}
 	lateCount := l.countLapsed(nodes, leaseTimeout) - l.countLapsed(nodes, orphanTimeout)
-	l.isLatenessCommon = lateCount > max(1, len(nodes)/commonLatenessDivisor)
+	l.isLatenessCommon = planner.IsCommon(lateCount, len(nodes))
 }
 
 func (a *Agent) handleListLeasesResult(result ListLeasesResult) {

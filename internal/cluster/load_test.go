@@ -126,36 +126,11 @@ func TestNodeThatShedsHandsOverEvenPinnedRooms(t *testing.T) {
 	require.Empty(t, filterRoomInputs[replica.PrepareHandover](u.fixture))
 
 	u.shedShare = 0.3
-	u.sampleFor(5 * time.Second)
+	u.sampleFor(8 * time.Second)
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](u.fixture))
+	u.sampleFor(2 * time.Second)
 	require.Len(t, filterRoomInputs[replica.PrepareHandover](u.fixture), 4)
 	require.InEpsilon(t, capacity/4, u.getPublishedRecord().Capacity, 0.01)
-}
-
-// offerRooms asks the node to take 10 rooms of peerA, and returns the number that it claims.
-func offerRooms(t *testing.T, f *fixture, reason store.ClaimReason) int {
-	var ids []cluster.RoomID
-	for index := range 10 {
-		result, err := f.store.Claim(t.Context(), store.Claim{Room: fmt.Sprint("other-", index), Owner: peerA, Reason: store.ClaimCreate})
-		require.NoError(t, err)
-		ids = append(ids, cluster.RoomID{Name: result.Ownership.Room, Epoch: result.Ownership.Epoch})
-	}
-	f.stepAgent()
-	f.stepAgent(cluster.Handover{Rooms: ids, Reason: reason})
-	return f.countClaims(reason)
-}
-
-func TestTargetClaimsOnlyTheRoomsThatFitItsCapacity(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.createRooms(capacity - 150)
-	require.Equal(t, 3, offerRooms(t, f, store.ClaimEvacuation))
-}
-
-func TestTargetRefusesRebalancingThatEndsFarAboveTheMean(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.createRooms(120)
-	f.putNode(store.NodeRecord{Node: peerA, Load: 80})
-	f.advanceTime(2 * time.Second)
-	require.Zero(t, offerRooms(t, f, store.ClaimRebalance))
 }
 
 func TestSaturatedNodeAdmitsResumesAtOnceJoinsAtAPaceAndNoNewRoom(t *testing.T) {

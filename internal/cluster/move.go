@@ -8,12 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
-
-// moveTimeout ends a move that is not part of a drain. The room then stays.
-const moveTimeout = 4 * time.Second
 
 // maxRefusedMoves is the number of moves whose receipts the store keeps.
 const maxRefusedMoves = store.MaxReceiptCount / 2
@@ -87,8 +85,8 @@ func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 
 // startMove starts a handover that takes place only if the room's clients can connect to target.
 func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
-	started := &move{target: target, reason: reason, deadline: a.uptime + moveTimeout}
-	a.moves[running.id.Name], running.movableAt = started, a.uptime+roomMoveInterval
+	started := &move{target: target, reason: reason, deadline: a.uptime + planner.MoveTimeout}
+	a.moves[running.id.Name] = started
 	a.emit(SendToRoom{Room: running.id.Name, Input: replica.PrepareHandover{Target: target, Optional: true}})
 	return started
 }
@@ -106,7 +104,7 @@ func (a *Agent) expireMoves() {
 		case !a.canTakeRooms(move.target.Incarnation):
 			a.cancelMove(running, "is draining or not renewing its lease")
 		case a.uptime >= move.deadline:
-			a.cancelMove(running, fmt.Sprint("was not reached by every client, or did not claim, within ", moveTimeout))
+			a.cancelMove(running, fmt.Sprint("was not reached by every client, or did not claim, within ", planner.MoveTimeout))
 		}
 	}
 }

@@ -34,7 +34,7 @@ func (a *Agent) describeTakeover(name string) planner.Takeover {
 	owner, local := a.directory.nodes[a.directory.getOwner(name).Owner.Incarnation], a.replicas[name]
 	return planner.Takeover{
 		Room: name, Load: a.predictRoomLoad(name), IsMeasured: local != nil && local.fedLoad > 0,
-		Self:              planner.Node{ID: a.self.Incarnation, Load: a.load + a.pendingLoad, Capacity: a.meter.GetCapacity(), IsHealthy: !a.overloaded && !a.isStalling()},
+		Self:              a.describeSelf(),
 		IsOwnerOverloaded: owner != nil && owner.Overloaded, IsLatenessCommon: a.leases.isLatenessCommon,
 	}
 }
@@ -104,5 +104,5 @@ func (a *Agent) shouldReplaceSilentOwner(entry ownerEntry, reportedAt time.Durat
 	}
 	isConfirmed := silentRoomCount >= minIndependentRoomCount || owner.aliveAt-reportedAt >= silenceConfirmationDelay
 	// Any node is better than one that no client reaches.
-	return isConfirmed && a.planner.TryMove(a.uptime, entry.Room, a.self.Incarnation)
+	return isConfirmed && a.planner.TryMove(a.uptime, entry.Room, a.self.Incarnation, store.ClaimUnreachable)
 }

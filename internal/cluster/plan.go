@@ -15,22 +15,17 @@ const (
 	// drainRebalanceDelay follows the start of a peer's drain. It outlasts one step of a rolling restart,
 	// whose next drain fills the restarted node anyway.
 	drainRebalanceDelay = 20 * time.Second
-	// A node above the mean utilization refuses rebalancing that would take it above maxAcceptedUtilizationRatio times that.
-	// One sender alone stops at the mean.
-	maxAcceptedUtilizationRatio = 1.3
-	// roomMoveInterval is the least time from a room's move, or an attempt, until the planner moves it for its load.
-	roomMoveInterval = 30 * time.Second
 )
 
-// planMoves starts the handovers that the planner chooses.
+// planMoves offers the rooms that the planner chooses.
 func (a *Agent) planMoves() {
 	published := a.directory.nodes[a.self.Incarnation]
-	if !a.planner.IsDue(a.now) || a.drain.active || published == nil {
+	if !a.planner.IsDue(a.uptime, a.stalls.keepsStalling(a.now)) || a.drain.active || published == nil {
 		return
 	}
 	describeNode := func(node *nodeEntry) planner.Node {
 		isHealthy := !node.Overloaded && !node.Stalling && !node.isSuspected && a.leases.isCurrent(node)
-		return planner.Node{ID: node.Incarnation, Load: node.Load, Capacity: node.Capacity, ConfiguredCapacity: node.getConfiguredCapacity(), IsHealthy: isHealthy}
+		return planner.Node{ID: node.Incarnation, URL: node.URL, Load: node.Load, Capacity: node.Capacity, ConfiguredCapacity: node.getConfiguredCapacity(), IsHealthy: isHealthy}
 	}
 	getPeerID := func(url string) string {
 		if node := a.peersByURL[url]; node != nil {
@@ -39,9 +34,8 @@ func (a *Agent) planMoves() {
 		return ""
 	}
 	snapshot := planner.Snapshot{
-		Self:          planner.Node{ID: a.self.Incarnation, Load: a.load, ConfiguredCapacity: a.config.Capacity},
-		PublishedSelf: describeNode(published),
-		Peers:         make([]planner.Node, len(a.peers)), Rooms: make([]planner.Room, 0, len(a.running)),
+		Self:  a.describeSelf(),
+		Peers: make([]planner.Node, len(a.peers)), Rooms: make([]planner.Room, 0, len(a.running)),
 		ExcessLoad: a.meter.GetExcessLoad(a.load), IsCurrent: a.isDirectoryCurrent() && !published.hasLapsed,
 		// A node without the store, or with a late watch, cannot tell whether its standbys stall too.
 		KeepsStalling: a.stalls.keepsStalling(a.now) && !a.degraded && !a.mayHaveUnreadReports(),
@@ -53,16 +47,54 @@ func (a *Agent) planMoves() {
 	for name, running := range a.running {
 		room := planner.Room{
 			Name: name, Load: running.load, ParticipantCount: running.size.ParticipantCount, IsMoving: a.moves[name] != nil || a.uptime < running.claimDeadline,
-			StandbyID: getPeerID(running.standbyURL), HasMoved: a.uptime < a.replicas[name].settlesAt, WasTried: a.uptime < running.movableAt,
-			PrefersToStay: running.pinned || running.size.ReconnectingCount > 0,
+			StandbyID: getPeerID(running.standbyURL), Arrival: a.replicas[name].arrival,
+			IsPinned: running.pinned, IsReconnecting: running.size.ReconnectingCount > 0,
 		}
 		if since, isRelayed := a.relays.relayedSince[name]; isRelayed && a.uptime-since >= relayedMoveDelay && mayMoveRelayed && running.size.ReconnectingCount == 0 {
 			room.IsRelayed, room.RelayID = true, getPeerID(running.size.RelayURL)
 		}
 		snapshot.Rooms = append(snapshot.Rooms, room)
 	}
-	for _, move := range a.planner.PlanMoves(a.now, a.uptime, snapshot) {
-		a.startMove(a.running[move.Room], a.directory.nodes[move.TargetID].Node, move.Reason)
+	for _, move := range a.planner.PlanMoves(a.uptime, snapshot) {
+		// A node of release 0.3.0 reads neither reports nor offers.
+		if target := a.directory.nodes[move.TargetID]; !target.ReadsReports {
+			a.startOfferedMove(move.Offer, target.Node)
+		} else {
+			handover := a.handovers.getHandover(target.Node, "")
+			handover.Sender, handover.Offers = a.self.Incarnation, append(handover.Offers, move.Offer)
+		}
+	}
+}
+
+// handleOffers takes the offers and the acceptances in handover.
+func (a *Agent) handleOffers(handover Handover) {
+	sender := a.directory.nodes[handover.Sender]
+	if sender == nil || a.drain.active {
+		return
+	}
+	for _, offer := range handover.Accepted {
+		a.startOfferedMove(offer, sender.Node)
+	}
+	self := a.describeSelf()
+	self.IsHealthy = self.IsHealthy && !a.degraded
+	if accepted := a.planner.AcceptOffers(a.uptime, self, handover.Offers); len(accepted) > 0 {
+		reply := a.handovers.getHandover(sender.Node, "")
+		reply.Sender, reply.Accepted = a.self.Incarnation, append(reply.Accepted, accepted...)
+	}
+}
+
+func (a *Agent) startOfferedMove(offer planner.Offer, target store.Node) {
+	running := a.running[offer.Room]
+	if running != nil && a.moves[offer.Room] == nil && a.uptime >= running.claimDeadline && a.planner.TryMove(a.uptime, offer.Room, target.Incarnation, offer.Reason) {
+		a.startMove(running, target, offer.Reason)
+	}
+}
+
+// describeSelf includes the load of the claims in flight.
+func (a *Agent) describeSelf() planner.Node {
+	return planner.Node{
+		ID: a.self.Incarnation, Load: a.load + a.pendingLoad, Capacity: a.meter.GetCapacity(), ConfiguredCapacity: a.config.Capacity,
+		IsHealthy: !a.overloaded && !a.isStalling(),
 	}
 }
 
@@ -76,15 +108,4 @@ func getRebalanceDelay(previousPeers, peers []*nodeEntry) time.Duration {
 	default:
 		return 0
 	}
-}
-
-// acceptsMove repeats the sender's check of this node's load, because several senders may have chosen it at once.
-func (a *Agent) acceptsMove(name string, reason store.ClaimReason) bool {
-	if reason != store.ClaimEvacuation && reason != store.ClaimRebalance {
-		return true
-	}
-	totalLoad, totalCapacity := sumLoadAndCapacity(a.listActiveNodes())
-	load, meanLoad := float64(a.load+a.pendingLoad), float64(totalLoad)*float64(a.config.Capacity)/float64(max(totalCapacity, 1))
-	isNearMean := load <= meanLoad || load+float64(a.predictRoomLoad(name)) <= maxAcceptedUtilizationRatio*meanLoad
-	return a.describeTakeover(name).Fits() && (isNearMean || reason == store.ClaimEvacuation)
 }

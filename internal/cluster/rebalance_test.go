@@ -2,13 +2,13 @@ package cluster_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -16,23 +16,76 @@ import (
 const (
 	rebalanceDelay      = 3 * time.Second
 	drainRebalanceDelay = 20 * time.Second
-	rebalanceInterval   = 4 * time.Second
+	// An imbalance moves rooms after minCauseDuration, in a plan that follows within planInterval.
+	minCauseDuration = 5 * time.Second
+	planInterval     = time.Second
 )
 
-func TestRebalancingStartsAfterADelayAtALimitedRate(t *testing.T) {
-	f := newFixture(t)
-	ids := f.createRooms(make([]int, 100)...)
-	for _, id := range ids {
-		f.setRoomSize(id, replica.Size{ParticipantCount: 64}) // A round moves 500 clients to a node of this capacity.
+// takeHandoverCalls merges the calls to target, and forgets all effects.
+func (f *fixture) takeHandoverCalls(target store.Node) (all cluster.Handover) {
+	for _, send := range filterEffects[cluster.SendHandover](f) {
+		if send.Target == target {
+			all.Offers, all.Accepted = append(all.Offers, send.Handover.Offers...), append(all.Accepted, send.Handover.Accepted...)
+		}
 	}
-	f.addPeer(peerA)
-	f.advanceTime(rebalanceDelay - tick)
-	require.Empty(t, f.countDrainTargets())
+	f.effects = nil
+	return all
+}
 
-	f.advanceTime(rebalanceInterval)
-	require.Equal(t, slices.Repeat([]replica.PrepareHandover{{Target: peerA, Optional: true}}, 8), filterRoomInputs[replica.PrepareHandover](f))
+func TestRebalancingPreparesOnlyTheRoomsThatItsTargetAccepts(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.putNode(store.NodeRecord{Node: peerA, ReadsReports: true})
+	ids := f.createRooms(1000, 1000, 1000, 1000)
+	f.advanceTime(minCauseDuration)
+	require.Empty(t, f.takeHandoverCalls(peerA).Offers)
+
+	f.advanceTime(planInterval)
+	require.Len(t, f.takeHandoverCalls(peerA).Offers, 2)
+	f.advanceTime(planInterval)
+	require.Empty(t, filterRoomInputs[replica.PrepareHandover](f))
+	offers := f.takeHandoverCalls(peerA).Offers
+	require.Len(t, offers, 2, "an ignored offer is repeated")
+
+	f.stepAgent(cluster.Handover{Sender: peerA.Incarnation, Accepted: offers[:1]})
+	require.Equal(t, []replica.PrepareHandover{{Target: peerA, Optional: true}}, filterRoomInputs[replica.PrepareHandover](f))
 	f.stepAgent(buildPrepared(ids[0], peerA))
 	f.requireHandoverRequest(ids[0], peerA, store.ClaimRebalance)
+}
+
+func TestTargetAcceptsOnlyWhatFitsAndThenClaimsIt(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.createRooms(capacity*9/10 - 150)
+	id := f.setOwner(peerA, store.ClaimCreate)
+	offers := []planner.Offer{{Room: roomName, Load: 100, MaxTargetLoad: capacity}, {Room: "other", Load: 100, MaxTargetLoad: capacity}}
+	f.stepAgent(cluster.Handover{Sender: peerA.Incarnation, Offers: offers[:1]})
+	require.Equal(t, offers[:1], f.takeHandoverCalls(peerA).Accepted)
+	f.stepAgent(cluster.Handover{Sender: peerB.Incarnation, Offers: offers[1:]})
+	require.Empty(t, f.takeHandoverCalls(peerB).Accepted)
+
+	// The clients have linked by now, so a refusal would cost more than the move.
+	f.stepAgent(cluster.MediaOverload{Overloaded: true}, cluster.Handover{Rooms: []cluster.RoomID{id}, Reason: store.ClaimEvacuation})
+	f.requireClaim(store.ClaimEvacuation)
+}
+
+func TestRoomReturnsToItsRestartedNode(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.putNode(store.NodeRecord{Node: peerB, Load: 2000})
+	f.createRooms(2000)
+	f.becomeStandby(roomName, peerA)
+	f.renewingPeers = []store.Node{peerB}
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
+	id := cluster.RoomID{Name: roomName, Epoch: f.readOwnership().Epoch}
+	f.setRoomLoad(id, 1000)
+	f.advanceTime(time.Minute)
+	require.Empty(t, f.countDrainTargets())
+
+	restarted := peerA
+	restarted.Incarnation = "peer-a-2"
+	f.addPeer(restarted)
+	f.advanceTime(rebalanceDelay + planInterval)
+	require.Len(t, filterRoomInputs[replica.PrepareHandover](f), 1)
+	f.stepAgent(buildPrepared(id, restarted))
+	f.requireHandoverRequest(id, restarted, store.ClaimReturn)
 }
 
 func TestRebalancingConditions(t *testing.T) {
@@ -63,9 +116,9 @@ func TestRebalancingConditions(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, peerA, peerB)
 			f.putNode(store.NodeRecord{Node: peerB, Draining: true})
-			f.advanceTime(21 * time.Second) // to the start of a round after drainRebalanceDelay
+			f.advanceTime(21 * time.Second) // beyond drainRebalanceDelay
 			test.change(f, f.createRooms(2000, 2000))
-			f.advanceTime(2*rebalanceInterval - time.Second)
+			f.advanceTime(minCauseDuration + 2*planInterval)
 			require.Len(t, filterRoomInputs[replica.PrepareHandover](f), test.expectedMoveCount)
 		})
 	}
@@ -92,12 +145,12 @@ func TestRebalancingIsPostponed(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t, peerA, peerB)
-			f.advanceTime(2200 * time.Millisecond) // the next round is within rebalanceDelay
 			f.createRooms(2000, 2000)
+			f.advanceTime(minCauseDuration - time.Second)
 			test.change(f)
 			f.advanceTime(test.expectedDelay - tick)
 			require.Empty(t, f.countDrainTargets())
-			f.advanceTime(rebalanceInterval)
+			f.advanceTime(2 * planInterval)
 			require.NotEmpty(t, f.countDrainTargets())
 		})
 	}
@@ -107,25 +160,22 @@ func TestRebalancingIsNotBlockedByABusierNodeThatMovesNothing(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	f.putNode(store.NodeRecord{Node: peerB, Load: 5000})
 	f.createRooms(2000, 2000)
-	f.advanceTime(rebalanceDelay + 4*rebalanceInterval)
+	f.advanceTime(minCauseDuration + planInterval)
 	require.Positive(t, f.countDrainTargets()[peerA.Name])
 }
 
-func TestBusiestNodeHasATargetInEveryRound(t *testing.T) {
-	for roundCount := range 6 {
-		f := newFixture(t, peerA, peerB)
-		f.putNode(store.NodeRecord{Node: peerA, Load: 2000})
-		f.putNode(store.NodeRecord{Node: peerB, Load: 2000})
-		for index := range 8 {
-			peer := buildNode(fmt.Sprint("near-mean-", index))
-			f.addPeer(peer)
-			f.putNode(store.NodeRecord{Node: peer, Load: 3000})
-		}
-		f.advanceTime(rebalanceDelay + time.Duration(roundCount)*rebalanceInterval)
-		f.createRooms(1000, 1000, 1000, 1000)
-		f.advanceTime(rebalanceInterval)
-		require.NotEmpty(t, f.countDrainTargets(), "after %d rounds", roundCount)
+func TestBusiestNodeFindsATargetAmongNodesNearTheMean(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.putNode(store.NodeRecord{Node: peerA, Load: 2000})
+	f.putNode(store.NodeRecord{Node: peerB, Load: 2000})
+	for index := range 8 {
+		peer := buildNode(fmt.Sprint("near-mean-", index))
+		f.addPeer(peer)
+		f.putNode(store.NodeRecord{Node: peer, Load: 3000})
 	}
+	f.createRooms(1000, 1000, 1000, 1000)
+	f.advanceTime(minCauseDuration + planInterval)
+	require.NotEmpty(t, f.countDrainTargets())
 }
 
 func TestNodeWithRepeatedRenewalGapsRebalances(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -87,7 +88,7 @@ func (a *Agent) mayLoseProbes(owner *suspect) bool {
 			overloadedCount++
 		}
 	}
-	return overloadedCount > max(1, len(nodes)/commonLatenessDivisor)
+	return planner.IsCommon(overloadedCount, len(nodes))
 }
 
 // tunnelIfUnheard tunnels held if owner has named its session. A connection passes at most one tunnel.

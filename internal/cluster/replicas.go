@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -88,8 +89,8 @@ type localReplica struct {
 	fedLoad int64
 	// linkedURL is the other node to which its clients last had links.
 	linkedURL string
-	// settlesAt is roomMoveInterval after the room's last move to this node.
-	settlesAt time.Duration
+	// arrival is the room's last move to this node.
+	arrival planner.Arrival
 	// reclaimableAt limits how often clients can make the owner reverse an activation.
 	reclaimableAt time.Duration
 	// Before trustsReportsAt, a follower must confirm that activation.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -24,8 +25,7 @@ type runningRoom struct {
 	status     replica.Status
 	// claimDeadline is when the last request to claim the room counts as failed, or 0.
 	claimDeadline time.Duration
-	// Rebalancing skips a room before movableAt, which follows a failed attempt, or if a join's token has pinned it to this node.
-	movableAt    time.Duration
+	// pinned tells that a join's token has pinned the room to this node.
 	pinned       bool
 	confirmation confirmation
 
@@ -74,11 +74,8 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	}
 	local := a.getReplica(name)
 	local.makeCurrent(running.id.Epoch)
-	switch {
-	case previous.Owner == a.self:
-		running.movableAt = a.uptime + roomMoveInterval
-	case running.reason != store.ClaimCreate:
-		local.settlesAt = a.uptime + roomMoveInterval
+	if previous.Epoch != 0 && previous.Owner != a.self {
+		local.arrival = planner.Arrival{Reason: running.reason, PreviousURL: previous.Owner.URL, At: a.uptime}
 	}
 	if running.isMeasured = local.fedLoad > 0 && a.meter.HasSample(); running.isMeasured {
 		a.setRoomLoad(running, local.fedLoad)

@@ -25,7 +25,7 @@ const (
 func (a *Agent) getSilenceTimeout(entry ownerEntry) time.Duration {
 	d := &a.directory
 	// Rebalancing cannot tell whether its target is about to stall like other nodes.
-	wasRebalanced := entry.Reason == store.ClaimRebalance && a.uptime-entry.seenAt < stallWindow && d.stallingCount > 0
+	wasRebalanced := (entry.Reason == store.ClaimRebalance || entry.Reason == store.ClaimReturn) && a.uptime-entry.seenAt < stallWindow && d.stallingCount > 0
 	hasMoved := wasRebalanced || entry.Reason != store.ClaimCrash && d.isStalling(entry.previousOwner)
 	// A full link loses or delays heartbeats too.
 	isOverloaded := d.nodes[entry.Owner.Incarnation] != nil && d.nodes[entry.Owner.Incarnation].Overloaded

@@ -39,13 +39,13 @@ func (input ReplicaStuck) applyTo(a *Agent) {
 	case local == nil || local.isRetiring:
 	case running == nil:
 		// The owner's next feed starts another replica.
-		if local.claimReason == "" && a.planner.TryMove(a.uptime, local.id.Room, a.self.Incarnation) {
+		if local.claimReason == "" && a.planner.TryMove(a.uptime, local.id.Room, a.self.Incarnation, store.ClaimEvacuation) {
 			a.retireReplica(local, false)
 		}
 	case running.standby != nil && a.uptime >= running.claimDeadline:
 		// The replica cannot prepare a handover, but its clients have links to the standby.
 		target := running.standby.target.node
-		if a.planner.TryMove(a.uptime, running.id.Name, target.Incarnation) {
+		if a.planner.TryMove(a.uptime, running.id.Name, target.Incarnation, store.ClaimEvacuation) {
 			a.requestClaim(running, target, store.ClaimEvacuation, running.linkLimits)
 		}
 	}

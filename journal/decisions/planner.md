@@ -46,3 +46,31 @@ The cost: the 272 people who join that node of 2 cores within 4 s had a p99 of 4
 A join that would wait over 3 s gets `no_capacity`, and not `retry` with a delay. After `retry`, both SDKs try other nodes at once, which only redirect them back.
 
 In [the second run of the peak](peak-runs.md), nodes with a falsely learned limit refused some joins for minutes. Only a room's first 30 s now allow a refusal. After that a join is admitted within 3 s, even if the node then sheds video.
+
+## Offers, returns and lasting causes
+
+The fourth run of the peak moved 363 rooms before its first fault, had 433 claims with the reason `reclaim`, and refilled a returned zone with 835 of 2,000 rooms in 20 s. Its logs showed why:
+
+- Three nodes on starved hosts gave away 122 rooms before the first fault, but 18 others gave away rooms too, after overloads of a few seconds.
+- The reclaimed rooms had the same sizes as the moved ones, so they were failed moves. A target checked its load only after every client had connected to it, and refused silently. The owner then needed a new epoch, and the clients a second handshake with their old standby.
+- The refill ran at 60 to 80 rooms a second for 8 s, and then at 40, which is the refill rate of 20 targets' buckets.
+- The returned nodes shed media with 40 to 60 rooms, where they had carried 105. They had got arbitrary rooms. On that test bed, a third of a room's clients share a host with its first node, so a room costs more on any other.
+
+| Choice | Alternative | Reason |
+| --- | --- | --- |
+| The target accepts an offer before any client connects | It answers the claim request with a refusal | That would save the epoch, but not the handshakes. With reservations, the pairs of sources and targets, their rotation, the rounds on the wall clock and the second check all go |
+| An acceptance is another one-way call | A reply to the call | No driver changes, and the owner keeps no state for an offer |
+| Displaced rooms return | Any rooms fill the node | The previous placement is known to fit and honors the tokens' pins, and nobody whom the failure spared is disturbed. The cost is a second, planned move for the same people |
+| Only for 30 s after the node's recovery | Whenever it is below the mean | In the rolling restart of `TestPeakStaysBalanced`, 1,424 rooms returned for small differences |
+| A return does not delay the room's next move | 30 s, as after other moves | A node whose rooms had all returned could not pass on any load when it inherited more, and stayed above 1.3 times the mean |
+| Under common overload, targets stay below 0.8 times the mean | 0.8 times the source | In `noisy-links-zone-pause`, 13 rooms moved between survivors while half of them shed, and now 2 |
+
+The budget did leak: a node saw the others' moves only when they completed, so each could spend the whole bucket, and the excess was forgiven. Each now takes only its share. Rebalancing leaves half of the bucket to faults, which also keeps its excess as a debt.
+At first relief left that half too. In `long-full-links`, the takeovers had emptied the bucket, so two overloaded survivors moved nothing for 10 s.
+
+The model had shown none of this, so it got links with dips, late and inexact shedding, and loss. With 30 nodes and 3,630 clients, seed 1:
+
+| Fault | Before | After |
+| --- | --- | --- |
+| `noisy-links` | 17 `evacuation`, 5 `rebalance`, 2 `reclaim` | No claim |
+| `noisy-links-zone-pause`, which displaces 140 rooms | 32 `evacuation`, 125 `rebalance`, 5 `reclaim` | 2 `evacuation`, and 140 `return` within 5 s of the recovery |

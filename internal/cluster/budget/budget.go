@@ -3,7 +3,7 @@
 // journal/decisions/move-budget.md has the measurements.
 //
 // Every node keeps a Budget, and charges it for its own decisions and for the optional claims that its watch
-// delivers. The budgets therefore agree without coordination, except for decisions within one store round trip.
+// delivers. The budgets therefore agree without coordination, except for the moves in progress.
 // The takeover from a failed node never asks the budget.
 //
 // It is pure. All times are on the caller's monotonic clock.
@@ -17,8 +17,8 @@ import (
 const (
 	// refillDuration is the time in which an empty token bucket becomes full.
 	refillDuration = 20 * time.Second
-	// rebalancingReserve is the part of a target's bucket, as its refill time, that rebalancing cannot use.
-	rebalancingReserve = refillDuration / 4
+	// faultReserve is the part of the cluster's bucket, as its refill time, that rebalancing leaves to the others.
+	faultReserve = refillDuration / 2
 	// minClusterBurst is the size of the cluster's bucket if no node owns half as many rooms.
 	minClusterBurst = 64
 	// maxTargetDivisor limits how much smaller a target's bucket is than the cluster's. A node's rooms go to its
@@ -34,14 +34,25 @@ const (
 	grantDuration = minBackoff
 )
 
+// Kind tells which buckets a move uses.
+type Kind int
+
+// The kinds of moves.
+const (
+	// Fault is a move for a fault of a room or of its owner. It needs a token of the cluster and one of its target.
+	Fault Kind = iota
+	// Load is a move that only evens out the load, and whose target has reserved its load. It needs a token of the cluster.
+	Load
+	// Return is a move back to a node that has recovered. It needs no token, because a failure bounds the number of such moves.
+	Return
+)
+
 // Move is one optional move.
 type Move struct {
 	Room string
 	// Target identifies the node that receives the room.
 	Target string
-	// IsRebalancing marks a move to a node that is well below the mean load, which therefore causes no further move. It needs
-	// no token of the cluster, and leaves a quarter of the target's bucket to the others.
-	IsRebalancing bool
+	Kind   Kind
 }
 
 // Budget has a token bucket for the cluster and one for each target, and a backoff for each room.
@@ -84,19 +95,33 @@ func (b *Budget) Resize(now time.Duration, nodeCount, largestRoomCount int) {
 	maps.DeleteFunc(b.rooms, func(_ string, history roomHistory) bool { return now-history.movedAt >= backoffRetention })
 }
 
+// CountTokens returns the number of moves of kind that the whole cluster may start at the time now.
+func (b *Budget) CountTokens(now time.Duration, kind Kind) int {
+	spare := refillDuration - max(time.Duration(b.cluster)-now, 0)
+	if kind == Load {
+		spare -= faultReserve
+	}
+	return int(max(spare, 0) / (refillDuration / time.Duration(b.clusterBurst)))
+}
+
+// IsBackingOff reports whether the last move of room, or the last attempt, is too recent for another one.
+func (b *Budget) IsBackingOff(now time.Duration, room string) bool {
+	return now < b.rooms[room].movedAt+b.rooms[room].backoff
+}
+
+// HasFailedSince reports whether a move of room was granted after the time since, and has not completed.
+func (b *Budget) HasFailedSince(since time.Duration, room string) bool {
+	return b.rooms[room].isGranted && b.rooms[room].movedAt > since
+}
+
 // TryMove reports whether move may start at the time now, and charges it if so.
 func (b *Budget) TryMove(now time.Duration, move Move) bool {
-	history := b.rooms[move.Room]
-	if history.hasGrant(now) {
+	if b.rooms[move.Room].hasGrant(now) {
 		return true
 	}
-	limit := bucket(now + refillDuration)
-	if move.IsRebalancing {
-		limit -= bucket(rebalancingReserve)
-	} else if b.cluster.takeToken(now, b.clusterBurst) > limit {
-		return false
-	}
-	if now < history.movedAt+history.backoff || b.targets[move.Target].takeToken(now, b.targetBurst) > limit {
+	empty := bucket(now + refillDuration)
+	if b.IsBackingOff(now, move.Room) || move.Kind != Return && b.cluster.takeToken(now, b.clusterBurst) > empty ||
+		move.Kind == Fault && b.targets[move.Target].takeToken(now, b.targetBurst) > empty {
 		return false
 	}
 	b.chargeMove(now, move, true)
@@ -116,10 +141,12 @@ func (b *Budget) RecordMove(now time.Duration, move Move) {
 func (b *Budget) chargeMove(now time.Duration, move Move, isGranted bool) {
 	// A debt would postpone the rebalancing that a mass move needs.
 	empty := bucket(now + refillDuration)
-	if !move.IsRebalancing {
+	if move.Kind != Return {
 		b.cluster = min(b.cluster.takeToken(now, b.clusterBurst), empty)
 	}
-	b.targets[move.Target] = min(b.targets[move.Target].takeToken(now, b.targetBurst), empty)
+	if move.Kind == Fault {
+		b.targets[move.Target] = min(b.targets[move.Target].takeToken(now, b.targetBurst), empty)
+	}
 	backoff := min(max(2*b.rooms[move.Room].backoff, minBackoff), maxBackoff)
 	b.rooms[move.Room] = roomHistory{movedAt: now, backoff: backoff, isGranted: isGranted}
 }

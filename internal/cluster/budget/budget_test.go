@@ -18,9 +18,9 @@ func newPeakBudget() *budget.Budget {
 }
 
 // countGrants asks for 1,000 new rooms at the time now, spread over targetCount nodes.
-func countGrants(b *budget.Budget, now time.Duration, targetCount int, isRebalancing bool) (count int) {
+func countGrants(b *budget.Budget, now time.Duration, targetCount int, kind budget.Kind) (count int) {
 	for index := range 1000 {
-		move := budget.Move{Room: fmt.Sprint(now, targetCount, isRebalancing, index), Target: fmt.Sprint(index % targetCount), IsRebalancing: isRebalancing}
+		move := budget.Move{Room: fmt.Sprint(now, targetCount, kind, index), Target: fmt.Sprint(index % targetCount), Kind: kind}
 		if b.TryMove(now, move) {
 			count++
 		}
@@ -31,8 +31,8 @@ func countGrants(b *budget.Budget, now time.Duration, targetCount int, isRebalan
 func TestClusterAndTargetHaveABurstAndARate(t *testing.T) {
 	for targetCount, burst := range map[int]int{60: 200, 1: 50} {
 		b := newPeakBudget()
-		require.Equal(t, burst, countGrants(b, 0, targetCount, false))
-		require.Equal(t, burst/10, countGrants(b, 2*time.Second, targetCount, false))
+		require.Equal(t, burst, countGrants(b, 0, targetCount, budget.Fault))
+		require.Equal(t, burst/10, countGrants(b, 2*time.Second, targetCount, budget.Fault))
 	}
 }
 
@@ -40,15 +40,26 @@ func TestAllRoomsOfOneNodeFitInASmallCluster(t *testing.T) {
 	for nodeCount := 2; nodeCount <= 9; nodeCount++ {
 		b := budget.New()
 		b.Resize(0, nodeCount, 400)
-		require.GreaterOrEqual(t, countGrants(b, 0, nodeCount-1, false), 400)
+		require.GreaterOrEqual(t, countGrants(b, 0, nodeCount-1, budget.Fault), 400)
 	}
 }
 
-func TestRebalancingLeavesAQuarterOfItsTargetsBucketAndAllOfTheClusters(t *testing.T) {
+func TestMovesForLoadLeaveHalfOfTheClustersBucket(t *testing.T) {
 	b := newPeakBudget()
-	require.Equal(t, 20*37, countGrants(b, 0, 20, true))
-	require.Equal(t, 13, countGrants(b, 0, 1, false))
-	require.Equal(t, 200-13, countGrants(b, 0, 60, false))
+	require.Equal(t, 100, b.CountTokens(0, budget.Load))
+	for index := range 120 {
+		b.RecordMove(0, budget.Move{Room: fmt.Sprint("other-", index), Target: "0", Kind: budget.Load})
+	}
+	require.Zero(t, b.CountTokens(2*time.Second, budget.Load), "the excess is a debt")
+	require.Equal(t, 10, b.CountTokens(3*time.Second, budget.Load))
+	require.Equal(t, 50, countGrants(b, 0, 1, budget.Fault))
+	require.Equal(t, 30, countGrants(b, 0, 60, budget.Fault))
+}
+
+func TestReturnsNeedNoToken(t *testing.T) {
+	b := newPeakBudget()
+	require.Equal(t, 1000, countGrants(b, 0, 20, budget.Return))
+	require.Equal(t, 200, countGrants(b, 0, 60, budget.Fault))
 }
 
 func TestMovesOfOtherNodesSpendTheBudgetWithoutADebt(t *testing.T) {
@@ -56,8 +67,8 @@ func TestMovesOfOtherNodesSpendTheBudgetWithoutADebt(t *testing.T) {
 	for index := range 6000 {
 		b.RecordMove(0, budget.Move{Room: fmt.Sprint("other-", index), Target: "other"})
 	}
-	require.Zero(t, countGrants(b, 0, 60, false))
-	require.Equal(t, 10, countGrants(b, time.Second, 60, false))
+	require.Zero(t, countGrants(b, 0, 60, budget.Fault))
+	require.Equal(t, 10, countGrants(b, time.Second, 60, budget.Fault))
 }
 
 func TestBackoffOfARoomDoublesAndEnds(t *testing.T) {
@@ -83,5 +94,5 @@ func TestGrantedMoveIsChargedOnce(t *testing.T) {
 	require.True(t, b.TryMove(0, move), "the claim may be repeated")
 	b.RecordMove(0, move)
 	require.False(t, b.TryMove(0, move))
-	require.Equal(t, 49, countGrants(b, 0, 1, false))
+	require.Equal(t, 49, countGrants(b, 0, 1, budget.Fault))
 }

@@ -1,6 +1,9 @@
 // Package planner decides the optional moves of one node: those of a room whose owner still runs. It holds the node's
 // budget, and moves a room only into measured spare capacity. journal/decisions/planner.md has the measurements.
 //
+// An owner offers rooms, and the target reserves their load or ignores the offer. Only then do clients connect to the
+// target, so a refusal costs one call, and many owners cannot overfill one target.
+//
 // It is pure. Its caller passes a snapshot of the cluster, and carries out the returned moves.
 package planner
 
@@ -14,27 +17,37 @@ import (
 )
 
 const (
-	// planInterval divides rebalanceInterval.
-	planInterval = 200 * time.Millisecond
-	// usableTargetShare leaves part of a target's capacity to the moves of other nodes, which it has not published yet.
+	// planInterval is the time between two plans. An unanswered offer is repeated in the next one.
+	planInterval = time.Second
+	// stallingPlanInterval applies instead to a node that keeps stalling, whose clock skips the stalls.
+	stallingPlanInterval = 200 * time.Millisecond
+	// minCauseDuration is how long an overload or an imbalance must last before it moves a room.
+	minCauseDuration = 5 * time.Second
+	// usableTargetShare leaves part of a target's capacity to its own rooms' growth.
 	usableTargetShare = 0.9
 	// SignificantLoad is about a tenth of a core. A smaller imbalance justifies no move and no handshake.
 	SignificantLoad = 500
 	// maxOvershoot limits a room to this multiple of the load that should leave. A rebalancing move thus always reduces
 	// the difference between two nodes, so no room moves back.
 	maxOvershoot = 1.5
-	// Overload is common if at least minCommonOverloadCount peers, and one in commonOverloadDivisor, are unhealthy or above
-	// nearlyFullShare of their capacity. A node that has recently shed media is, because it has learned its capacity from that.
-	minCommonOverloadCount = 2
-	commonOverloadDivisor  = 5
-	nearlyFullShare        = 0.8
-	// maxTargetRatio limits a target's utilization after a move, relative to the source's, while overload is common.
+	// A node above nearlyFullShare of its capacity counts toward a common overload. One that has recently shed media is
+	// above it, because it has learned its capacity from that.
+	nearlyFullShare = 0.8
+	// maxTargetRatio limits a target's utilization after a move, relative to the mean, while overload is common.
 	maxTargetRatio = 0.8
+	// commonDivisor is the share of the nodes above which a problem is common.
+	commonDivisor = 10
 )
+
+// IsCommon reports whether a problem of count among nodeCount nodes probably has a cause that a move would not escape.
+func IsCommon(count, nodeCount int) bool {
+	return count > max(1, nodeCount/commonDivisor)
+}
 
 // Node is a node that is neither draining nor lapsed.
 type Node struct {
-	ID             string
+	// ID differs between the incarnations at one URL.
+	ID, URL        string
 	Load, Capacity int64
 	// Utilizations refer to ConfiguredCapacity. The measured Capacity would favor the nodes that have not met their limits yet.
 	ConfiguredCapacity int64
@@ -46,8 +59,14 @@ func (n Node) getUtilization() float64 {
 	return float64(n.Load) / float64(max(n.ConfiguredCapacity, 1))
 }
 
-func (n Node) canTake(load int64) bool {
-	return n.IsHealthy && float64(n.Load+load) <= usableTargetShare*float64(n.Capacity)
+// getLoadAt returns the load at which the node has utilization.
+func (n Node) getLoadAt(utilization float64) int64 {
+	return int64(utilization * float64(n.ConfiguredCapacity))
+}
+
+// getUsableLoad returns the most load to which moves may fill the node.
+func (n Node) getUsableLoad() int64 {
+	return int64(usableTargetShare * float64(n.Capacity))
 }
 
 // Room is a room that this node owns.
@@ -60,20 +79,45 @@ type Room struct {
 	// IsRelayed tells that most of its clients have long been relayed, mainly by the node RelayID, which may be empty.
 	IsRelayed bool
 	RelayID   string
-	// IsMoving tells that a move of the room is in progress, HasMoved that the room has recently arrived, and
-	// WasTried that a move has recently been attempted.
-	IsMoving, HasMoved, WasTried bool
-	// PrefersToStay tells that a token has pinned the room here, or that a participant is reconnecting, who would lose its
-	// transport and whose resume window would start again.
-	PrefersToStay bool
+	// IsMoving tells that a move of the room is in progress.
+	IsMoving bool
+	// IsPinned tells that a token has pinned the room here.
+	IsPinned bool
+	// IsReconnecting tells that a participant would lose its transport in a move, and that its resume window would start again.
+	IsReconnecting bool
+	Arrival        Arrival
+}
+
+// Arrival describes the move that brought a room here. It is zero for a room that was created here.
+type Arrival struct {
+	Reason store.ClaimReason
+	// PreviousURL is the node that the room left at the time At.
+	PreviousURL string
+	At          time.Duration
+}
+
+func (a Arrival) isForLoad() bool {
+	return a.Reason == store.ClaimEvacuation || a.Reason == store.ClaimRebalance
+}
+
+// isDisplaced reports whether the room came for a failure, a drain or an operator's request.
+func (a Arrival) isDisplaced() bool {
+	return a.Reason != "" && a.Reason != store.ClaimReturn && !a.isForLoad()
+}
+
+func (a Arrival) isRecent(now time.Duration) bool {
+	return a.Reason != "" && a.Reason != store.ClaimReturn && now-a.At < settleDuration
+}
+
+func (a Arrival) wasRebalanced(now time.Duration) bool {
+	return a.isForLoad() && now-a.At < rebalancedStayDuration
 }
 
 // Snapshot is what a node knows when it plans.
 type Snapshot struct {
-	// Self is current, and PublishedSelf is what the other nodes know.
-	Self, PublishedSelf Node
-	Peers               []Node
-	Rooms               []Room
+	Self  Node
+	Peers []Node
+	Rooms []Room
 	// ExcessLoad is the load that the node's resources do not carry.
 	ExcessLoad int64
 	// KeepsStalling tells that the node is stopped for much of the time, but too briefly for any timeout.
@@ -82,24 +126,26 @@ type Snapshot struct {
 	IsCurrent bool
 }
 
-// Move is a planned handover.
+// Move is an Offer with its recipient.
 type Move struct {
-	Room, TargetID string
-	Reason         store.ClaimReason
+	TargetID string
+	Offer
 }
 
-// Planner plans for one node. Its times are on the caller's monotonic clock, except those of the type time.Time.
+// Planner plans for one node. Its times are on the caller's monotonic clock.
 type Planner struct {
-	budget *budget.Budget
-	// planIndex and rebalanceRound count the intervals of the wall clock.
-	planIndex, rebalanceRound int64
-	// Relief and rebalancing wait until these times.
-	relieveAt, rebalanceAt time.Duration
+	budget       *budget.Budget
+	peers        peerHistories
+	reservations reservations
+	// overload and imbalance measure how long this node has had a reason for relief, and for rebalancing.
+	overload, imbalance persistence
+	// nextPlanAt is the time of the next plan. Rooms return and are rebalanced from rebalanceAt on.
+	nextPlanAt, rebalanceAt time.Duration
 }
 
 // New returns a Planner with a full budget.
 func New() *Planner {
-	return &Planner{budget: budget.New()}
+	return &Planner{budget: budget.New(), peers: peerHistories{byURL: map[string]peerHistory{}}, reservations: reservations{}}
 }
 
 // ResizeBudget calls budget.Budget.Resize.
@@ -107,95 +153,157 @@ func (p *Planner) ResizeBudget(now time.Duration, nodeCount, largestRoomCount in
 	p.budget.Resize(now, nodeCount, largestRoomCount)
 }
 
+// budgetKinds has the reasons of the optional moves.
+var budgetKinds = map[store.ClaimReason]budget.Kind{
+	store.ClaimUnreachable: budget.Fault, store.ClaimIsolated: budget.Fault, store.ClaimEvacuation: budget.Fault,
+	store.ClaimRebalance: budget.Load, store.ClaimReturn: budget.Return,
+}
+
 // RecordClaim takes every new epoch in the cluster.
 func (p *Planner) RecordClaim(now time.Duration, claim store.Ownership) {
-	if slices.Contains([]store.ClaimReason{store.ClaimUnreachable, store.ClaimIsolated, store.ClaimEvacuation, store.ClaimRebalance}, claim.Reason) {
-		p.budget.RecordMove(now, budget.Move{Room: claim.Room, Target: claim.Owner.Incarnation, IsRebalancing: claim.Reason == store.ClaimRebalance})
+	if kind, isOptional := budgetKinds[claim.Reason]; isOptional {
+		p.budget.RecordMove(now, budget.Move{Room: claim.Room, Target: claim.Owner.Incarnation, Kind: kind})
 	}
 }
 
-// TryMove reports whether the budget allows a move for a fault of one room or of its owner, and charges it if so.
-func (p *Planner) TryMove(now time.Duration, room, targetID string) bool {
-	return p.budget.TryMove(now, budget.Move{Room: room, Target: targetID})
+// TryMove reports whether the budget allows a move with reason to start now, and charges it if so.
+func (p *Planner) TryMove(now time.Duration, room, targetID string, reason store.ClaimReason) bool {
+	return p.budget.TryMove(now, budget.Move{Room: room, Target: targetID, Kind: budgetKinds[reason]})
 }
 
-// IsDue reports whether PlanMoves should be called at wallTime.
-func (p *Planner) IsDue(wallTime time.Time) bool {
-	return wallTime.UnixNano()/int64(planInterval) != p.planIndex
+// IsDue reports whether PlanMoves should be called.
+func (p *Planner) IsDue(now time.Duration, keepsStalling bool) bool {
+	return now >= p.nextPlanAt || keepsStalling && now >= p.peers.plannedAt+stallingPlanInterval
 }
 
-// PlanMoves returns the handovers to start now, and charges them. It modifies snapshot.
-func (p *Planner) PlanMoves(wallTime time.Time, now time.Duration, snapshot Snapshot) []Move {
-	p.planIndex = wallTime.UnixNano() / int64(planInterval)
-	plan := plan{Snapshot: snapshot, budget: p.budget, now: now, isOverloadCommon: isOverloadCommon(snapshot.Peers)}
-	for _, room := range snapshot.Rooms {
-		if room.IsMoving {
-			plan.movingCount++
-			plan.ExcessLoad -= room.Load
-		}
-	}
-	plan.Rooms = slices.DeleteFunc(plan.Rooms, func(room Room) bool { return room.IsMoving })
-	// The largest rooms move the most load per affected participant.
-	slices.SortFunc(plan.Rooms, func(x, y Room) int { return cmp.Or(cmp.Compare(y.Load, x.Load), cmp.Compare(x.Name, y.Name)) })
-	plan.moveRelayedRooms()
-	switch round := wallTime.UnixNano() / int64(rebalanceInterval); {
-	case snapshot.KeepsStalling:
+// PlanMoves returns the rooms to offer now. The caller passes each accepted one to TryMove. It modifies snapshot.
+func (p *Planner) PlanMoves(now time.Duration, snapshot Snapshot) []Move {
+	p.nextPlanAt = now + planInterval
+	p.peers.recordPlan(now, snapshot.Peers)
+	// An overload that follows a takeover is no brief dip of the link or the host.
+	hasInherited := slices.ContainsFunc(snapshot.Rooms, func(room Room) bool { return room.Arrival.isDisplaced() && room.Arrival.isRecent(now) })
+	isOverloaded := p.overload.update(snapshot.ExcessLoad > 0) || hasInherited && snapshot.ExcessLoad > 0
+	plan := p.startPlan(now, snapshot)
+	isImbalanced := p.imbalance.update(plan.isImbalanced())
+	if snapshot.KeepsStalling {
 		plan.evacuateRooms()
-	case plan.ExcessLoad > 0 && now >= p.relieveAt:
-		p.relieveAt = now + reliefInterval
+		return plan.moves
+	}
+	plan.moveRelayedRooms()
+	// A return needs no current records, which an overloaded node may lack, because only its target has to be right.
+	mayRebalance := now >= p.rebalanceAt
+	if mayRebalance {
+		plan.returnRooms()
+	}
+	if isOverloaded {
 		plan.relieveNode()
-	case round != p.rebalanceRound && snapshot.IsCurrent:
-		// A full network link causes short gaps in the watch. They postpone a round, but do not skip it.
-		if p.rebalanceRound = round; now >= p.rebalanceAt && plan.movingCount == 0 {
-			plan.rebalanceRooms(round)
-		}
+	} else if mayRebalance && snapshot.IsCurrent && isImbalanced && plan.movingCount == 0 {
+		plan.rebalanceRooms()
 	}
 	return plan.moves
 }
 
-// PostponeRebalancing forbids it before the time until.
+// PostponeRebalancing forbids it, and the return of rooms, before the time until.
 func (p *Planner) PostponeRebalancing(until time.Duration) {
 	p.rebalanceAt = max(p.rebalanceAt, until)
 }
 
-// plan is a Snapshot whose nodes have the loads that they will have after moves.
+// persistence is the time for which a condition has held, less the time for which it has not.
+type persistence time.Duration
+
+// update takes the condition at one plan, and reports whether it holds and has mostly held for minCauseDuration.
+func (p *persistence) update(holds bool) bool {
+	if !holds {
+		*p = max(*p-persistence(planInterval), 0)
+		return false
+	}
+	hasLasted := *p == persistence(minCauseDuration)
+	*p = min(*p+persistence(planInterval), persistence(minCauseDuration))
+	return hasLasted
+}
+
+// plan is a Snapshot whose nodes have the loads that they will have after moves. Its Rooms may still move.
 type plan struct {
 	Snapshot
-	budget      *budget.Budget
 	now         time.Duration
+	history     *peerHistories
+	budget      *budget.Budget
 	moves       []Move
 	movingCount int
-
+	// sourceCount is the number of nodes that may be moving load away.
+	sourceCount      int
+	meanUtilization  float64
 	isOverloadCommon bool
 }
 
-func isOverloadCommon(peers []Node) bool {
-	count := 0
-	for _, node := range peers {
-		if !node.IsHealthy || float64(node.Load) > nearlyFullShare*float64(node.Capacity) {
-			count++
+func (p *Planner) startPlan(now time.Duration, snapshot Snapshot) *plan {
+	started := &plan{Snapshot: snapshot, now: now, history: &p.peers, budget: p.budget, sourceCount: 1, meanUtilization: computeMeanUtilization(snapshot)}
+	troubledCount := 0
+	for _, node := range snapshot.Peers {
+		if node.getUtilization() > started.meanUtilization {
+			started.sourceCount++
+		}
+		if !p.peers.isSettled(now, node) || float64(node.Load) > nearlyFullShare*float64(node.Capacity) {
+			troubledCount++
 		}
 	}
-	return count >= minCommonOverloadCount && commonOverloadDivisor*count >= len(peers)
-}
-
-// hasSpareCapacity reports whether target can take load from this node. While overload is common, a published capacity
-// proves nothing: the target's link may not have filled yet, or its learned capacity may have expired. Load then moves only
-// to a much less utilized node, so every move reduces the imbalance, and the moves end.
-func (p *plan) hasSpareCapacity(target Node, load int64) bool {
-	fits := target.canTake(load)
-	target.Load += load
-	return fits && (!p.isOverloadCommon || target.getUtilization() <= maxTargetRatio*p.Self.getUtilization())
-}
-
-func (p *plan) tryAddMove(room Room, target *Node, reason store.ClaimReason) bool {
-	if !p.budget.TryMove(p.now, budget.Move{Room: room.Name, Target: target.ID, IsRebalancing: reason == store.ClaimRebalance}) {
-		return false
+	started.isOverloadCommon = IsCommon(troubledCount, len(snapshot.Peers))
+	for _, room := range snapshot.Rooms {
+		if room.IsMoving {
+			started.removeLoad(room)
+		}
 	}
-	p.moves = append(p.moves, Move{Room: room.Name, TargetID: target.ID, Reason: reason})
+	started.Rooms = slices.DeleteFunc(started.Rooms, func(room Room) bool { return room.IsMoving || p.budget.IsBackingOff(now, room.Name) })
+	// The largest rooms move the most load per affected participant.
+	slices.SortFunc(started.Rooms, func(x, y Room) int { return cmp.Or(cmp.Compare(y.Load, x.Load), cmp.Compare(x.Name, y.Name)) })
+	return started
+}
+
+func computeMeanUtilization(snapshot Snapshot) float64 {
+	total := snapshot.Self
+	for _, node := range snapshot.Peers {
+		total.Load, total.ConfiguredCapacity = total.Load+node.Load, total.ConfiguredCapacity+node.ConfiguredCapacity
+	}
+	return total.getUtilization()
+}
+
+// countTokens returns this node's share of the budget, because a move is charged on the other nodes only when it completes.
+func (p *plan) countTokens(kind budget.Kind) int {
+	return (p.budget.CountTokens(p.now, kind) + p.sourceCount - 1) / p.sourceCount
+}
+
+// isSettled reports whether room has recently neither moved nor failed to.
+func (p *plan) isSettled(room Room) bool {
+	return !room.Arrival.isRecent(p.now) && !p.budget.HasFailedSince(p.now-settleDuration, room.Name)
+}
+
+func (p *plan) removeLoad(room Room) {
 	p.movingCount++
 	p.Self.Load -= room.Load
 	p.ExcessLoad -= room.Load
+}
+
+// getSpareLimit returns the most load to which this node may fill target for the sake of its own load. While overload is
+// common, a published capacity proves nothing: the target's link may not have filled yet, or its learned capacity may have
+// expired. Load then moves only to a node that stays well below the mean.
+func (p *plan) getSpareLimit(target Node) int64 {
+	if p.isOverloadCommon {
+		return min(target.getUsableLoad(), target.getLoadAt(maxTargetRatio*p.meanUtilization))
+	}
+	return target.getUsableLoad()
+}
+
+// tryAddMove offers room to target, which may be nil, if that stays within maxLoad.
+func (p *plan) tryAddMove(room Room, target *Node, reason store.ClaimReason, getMaxLoad func(target Node) int64) bool {
+	if target == nil || !target.IsHealthy || target.Load+room.Load > getMaxLoad(*target) {
+		return false
+	}
+	offer := Offer{Room: room.Name, Reason: reason, Load: room.Load, MaxTargetLoad: getMaxLoad(*target)}
+	if target.ID != room.StandbyID {
+		offer.HandshakeCount = room.ParticipantCount
+	}
+	p.moves = append(p.moves, Move{TargetID: target.ID, Offer: offer})
+	p.removeLoad(room)
 	target.Load += room.Load
 	return true
 }
@@ -203,29 +311,16 @@ func (p *plan) tryAddMove(room Room, target *Node, reason store.ClaimReason) boo
 // moveRelayedRooms moves each such room to its main relay, or else its standby, and removes it from p.Rooms.
 func (p *plan) moveRelayedRooms() {
 	p.Rooms = slices.DeleteFunc(p.Rooms, func(room Room) bool {
-		return room.IsRelayed && !room.HasMoved && !room.WasTried && slices.ContainsFunc([]string{room.RelayID, room.StandbyID}, func(id string) bool {
-			target := p.findPeer(id)
-			return target != nil && p.hasSpareCapacity(*target, room.Load) && p.tryAddMove(room, target, store.ClaimUnreachable)
+		return room.IsRelayed && p.isSettled(room) && slices.ContainsFunc([]string{room.RelayID, room.StandbyID}, func(id string) bool {
+			return p.tryAddMove(room, p.findPeer(func(node Node) bool { return node.ID == id }), store.ClaimUnreachable, p.getSpareLimit)
 		})
 	})
 }
 
-func (p *plan) computeMeanUtilization() float64 {
-	total := p.Self
-	for _, node := range p.Peers {
-		total.Load, total.ConfiguredCapacity = total.Load+node.Load, total.ConfiguredCapacity+node.ConfiguredCapacity
-	}
-	return total.getUtilization()
-}
-
-// findPeer returns nil if there is no such peer.
-func (p *plan) findPeer(id string) *Node {
-	if index := slices.IndexFunc(p.Peers, func(node Node) bool { return node.ID == id }); index >= 0 {
+// findPeer returns nil if no peer matches.
+func (p *plan) findPeer(matches func(Node) bool) *Node {
+	if index := slices.IndexFunc(p.Peers, matches); index >= 0 {
 		return &p.Peers[index]
 	}
 	return nil
-}
-
-func compareUtilization(x, y Node) int {
-	return cmp.Or(cmp.Compare(x.getUtilization(), y.getUtilization()), cmp.Compare(x.ID, y.ID))
 }

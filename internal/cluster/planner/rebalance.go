@@ -1,97 +1,108 @@
 package planner
 
 import (
+	"hash/crc32"
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/budget"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
-	// rebalanceInterval lets a round's handovers finish and show in the node records before the next. Rounds follow the wall
-	// clock, so that all nodes decide on nearly the same records. Clock skew can only make two sources choose the same target.
-	rebalanceInterval = 4 * time.Second
-	// A round moves one client per capacityPerClient of the target. Their handshakes take a tenth of its cores for a second.
-	capacityPerClient = 60
 	// Two nodes rebalance if the source is above highUtilizationRatio times the mean utilization, or the
 	// target below lowUtilizationRatio times it. The upper ratio leaves headroom for a failed node's rooms.
 	highUtilizationRatio = 1.1
 	lowUtilizationRatio  = 0.6
+	// rebalancedStayDuration is the time after a room's move for load in which rebalancing leaves it alone.
+	rebalancedStayDuration = 10 * time.Minute
 )
 
-// rebalanceRooms moves rooms to this node's target of round.
-func (p *plan) rebalanceRooms(round int64) {
-	meanUtilization := p.computeMeanUtilization()
-	target := p.findRebalanceTarget(round, meanUtilization)
-	if target == nil {
-		return
-	}
-	fits := func(room Room) bool {
-		return float64(room.Load) <= maxOvershoot*computeEqualizingLoad(p.Self, *target) && p.hasSpareCapacity(*target, room.Load)
-	}
-	// A node whose own rooms are pinned can fill a node that has returned only with the rooms that it has inherited.
-	var stayingLoad int64
-	for _, room := range p.Rooms {
-		if room.PrefersToStay && !room.HasMoved {
-			stayingLoad += room.Load
+// returnRooms offers each room to the node that it left, if that has just recovered from a failure or a restart, and lacks
+// load. That restores a placement that was known to fit, and disturbs no room that the failure has spared.
+// It removes those rooms from p.Rooms.
+func (p *plan) returnRooms() {
+	// An overload makes participants reconnect, so it must not wait for them.
+	targets, isOverloaded := map[string]*Node{}, p.ExcessLoad > 0
+	for index, node := range p.Peers {
+		if !p.history.isSettled(p.now, node) && node.getLoadAt(p.meanUtilization)-node.Load >= SignificantLoad {
+			targets[node.URL] = &p.Peers[index]
 		}
 	}
-	mayMoveAgain := 2*stayingLoad > p.Self.Load && target.getUtilization() < lowUtilizationRatio*meanUtilization
-	rooms := slices.DeleteFunc(p.Rooms, func(room Room) bool {
-		return room.Load == 0 || room.HasMoved && !mayMoveAgain || room.WasTried || room.PrefersToStay || !fits(room)
+	p.Rooms = slices.DeleteFunc(p.Rooms, func(room Room) bool {
+		target := targets[room.Arrival.PreviousURL]
+		if target == nil || !room.Arrival.isDisplaced() || !p.history.hasRecoveredSince(*target, room.Arrival.At) || room.IsPinned || room.IsReconnecting && !isOverloaded {
+			return false
+		}
+		return p.tryAddMove(room, target, store.ClaimReturn, func(target Node) int64 { return min(target.getUsableLoad(), p.getBalanceLimit(room, target)) })
 	})
-	var movableLoad int64
+}
+
+// isImbalanced reports whether this node should give load to any peer.
+func (p *plan) isImbalanced() bool {
+	return slices.ContainsFunc(p.Peers, func(node Node) bool {
+		return p.shouldRebalanceTo(node) && p.computeEqualizingLoad(node) >= SignificantLoad
+	})
+}
+
+func (p *plan) shouldRebalanceTo(target Node) bool {
+	source, mean := p.Self.getUtilization(), p.meanUtilization
+	return source > mean && target.getUtilization() < mean && (source > highUtilizationRatio*mean || target.getUtilization() < lowUtilizationRatio*mean)
+}
+
+// rebalanceRooms offers the largest rooms that reduce the imbalance.
+func (p *plan) rebalanceRooms() {
+	rooms := slices.DeleteFunc(p.Rooms, func(room Room) bool {
+		return room.Load == 0 || !p.isSettled(room) || room.Arrival.wasRebalanced(p.now) || room.IsPinned || room.IsReconnecting
+	})
+	tokenCount := p.countTokens(budget.Load)
+	previousCount, previousLoad := len(p.moves), p.Self.Load
 	for _, room := range rooms {
-		movableLoad += room.Load
-	}
-	if min(float64(movableLoad), computeEqualizingLoad(p.Self, *target)) < SignificantLoad {
-		return
-	}
-	remainingClientCount := int(target.Capacity / capacityPerClient)
-	for _, room := range rooms {
-		sourceRatio, targetRatio := p.Self.getUtilization()/meanUtilization, target.getUtilization()/meanUtilization
-		isImbalanced := sourceRatio > 1 && targetRatio < 1 && (isOutlier(sourceRatio) || isOutlier(targetRatio))
-		if remainingClientCount > 0 && isImbalanced && fits(room) && p.tryAddMove(room, target, store.ClaimRebalance) {
-			remainingClientCount -= room.ParticipantCount
+		getMaxLoad := func(target Node) int64 { return min(p.getSpareLimit(target), p.getBalanceLimit(room, target)) }
+		target := p.selectTarget(room, func(node Node) bool { return p.shouldRebalanceTo(node) && node.Load+room.Load <= getMaxLoad(node) })
+		if tokenCount > 0 && p.tryAddMove(room, target, store.ClaimRebalance, getMaxLoad) {
+			tokenCount--
 		}
+	}
+	if previousLoad-p.Self.Load < SignificantLoad/2 {
+		p.moves = p.moves[:previousCount]
 	}
 }
 
-// findRebalanceTarget returns this node's target in round, or nil. Every node computes the same pairs
-// from the published records, the nth busiest node with the nth idlest, so a target has one source.
-// Odd rounds rotate the first pairs, because a source's rooms may be pinned or too large for its target.
-// Rotating all would give the busiest nodes targets near the mean, or none.
-func (p *plan) findRebalanceTarget(round int64, meanUtilization float64) *Node {
-	var sources, targets []Node
-	outlierCount := 0
-	for _, node := range slices.SortedFunc(slices.Values(append(slices.Clip(p.Peers), p.PublishedSelf)), compareUtilization) {
-		if isOutlier(node.getUtilization() / meanUtilization) {
-			outlierCount++
+// getBalanceLimit returns the most load that target may have with room, so that it was below the mean before, and the
+// room is at most maxOvershoot times the load whose move would give it this node's utilization.
+func (p *plan) getBalanceLimit(room Room, target Node) int64 {
+	shifted := float64(room.Load) / maxOvershoot
+	equalLoad := (float64(p.Self.Load)-shifted)*float64(target.ConfiguredCapacity)/float64(max(p.Self.ConfiguredCapacity, 1)) - shifted
+	return min(int64(equalLoad), target.getLoadAt(p.meanUtilization)) + room.Load
+}
+
+// computeEqualizingLoad returns the load whose move gives this node and target the same utilization.
+func (p *plan) computeEqualizingLoad(target Node) int64 {
+	return p.Self.Load - p.Self.getLoadAt(computeMeanUtilization(Snapshot{Self: p.Self, Peers: []Node{target}}))
+}
+
+// selectTarget returns one of the settled peers that match, or nil. That is the room's standby if it stays near the mean
+// utilization, because the clients need no handshake there. Otherwise it is any node that is nearer to the lowest utilization
+// than to the mean, so that not all sources choose the same one.
+func (p *plan) selectTarget(room Room, matches func(Node) bool) *Node {
+	var targets []*Node
+	lowestUtilization := 0.0
+	for index, node := range p.Peers {
+		if !p.history.isSettled(p.now, node) || !matches(node) {
+			continue
 		}
-		if node.getUtilization() > meanUtilization {
-			sources = append(sources, node)
-		} else if node.canTake(SignificantLoad) {
-			targets = append(targets, node)
+		if node.ID == room.StandbyID && node.Load+room.Load <= max(node.getLoadAt(highUtilizationRatio*p.meanUtilization), SignificantLoad) {
+			return &p.Peers[index]
+		}
+		if targets = append(targets, &p.Peers[index]); len(targets) == 1 || node.getUtilization() < lowestUtilization {
+			lowestUtilization = node.getUtilization()
 		}
 	}
-	slices.Reverse(sources)
-	index := slices.Index(sources, p.PublishedSelf)
-	if rotatedCount := min(outlierCount+1, max(len(sources), len(targets))); round%2 == 1 && index >= 0 && index < rotatedCount {
-		index = int((int64(index) + round/2) % int64(rotatedCount))
-	}
-	if index < 0 || index >= len(targets) {
+	if len(targets) == 0 {
 		return nil
 	}
-	return p.findPeer(targets[index].ID)
-}
-
-// isOutlier takes a node's utilization as a multiple of the mean.
-func isOutlier(utilizationRatio float64) bool {
-	return utilizationRatio > highUtilizationRatio || utilizationRatio < lowUtilizationRatio
-}
-
-// computeEqualizingLoad returns the load whose move gives both nodes the same utilization.
-func computeEqualizingLoad(source, target Node) float64 {
-	utilization := float64(source.Load+target.Load) / float64(source.ConfiguredCapacity+target.ConfiguredCapacity)
-	return float64(source.Load) - utilization*float64(source.ConfiguredCapacity)
+	maxUtilization := max((lowestUtilization+p.meanUtilization)/2, lowestUtilization)
+	targets = slices.DeleteFunc(targets, func(node *Node) bool { return node.getUtilization() > maxUtilization })
+	return targets[crc32.ChecksumIEEE([]byte(room.Name))%uint32(len(targets))]
 }

@@ -85,7 +85,7 @@ func (n *node) runAgent(drainSignal <-chan struct{}) *cluster.Agent {
 func (n *node) executeAgentEffect(effect cluster.Effect) {
 	switch effect := effect.(type) {
 	case cluster.RoomClaimed:
-		if effect.Reason != store.ClaimCreate && effect.Reason != store.ClaimRebalance {
+		if effect.Reason != store.ClaimCreate && effect.Reason != store.ClaimRebalance && effect.Reason != store.ClaimReturn {
 			n.gcPolicy.ReportBurst()
 		}
 		n.logger.Info("room claimed", "room", effect.Room.Name, "epoch", effect.Room.Epoch, "reason", effect.Reason)

@@ -23,7 +23,7 @@ const (
 	peerCallsPerNode  = 200
 	storeBytesPerNode = 200_000
 	// Each watch may carry these for a claim and the changes of load that follow from it, for a node that loses its rooms,
-	// and for every node, which rewrites its record when another is swept.
+	// and for every node, which rewrites its record when another is swept or its overload changes.
 	watchBytesPerClaim      = 1000
 	watchBytesPerFaultyNode = 10_000
 	watchBytesPerNode       = 600
@@ -57,19 +57,23 @@ func (r *result) checkService() []check {
 	}
 }
 
-// checkMoves allows rebalancing to even out the rooms that the fault has moved, but not to move one of them again.
+// checkMoves allows a room that the fault has moved to return, and rebalancing to even out the others, but not to move one of them again.
 func (r *result) checkMoves() []check {
 	var forcedCount, needlessCount, rebalanceCount, repeatedCount float64
-	hasMoved := map[string]bool{}
+	hasMoved, leftURLs := map[string]bool{}, map[string]string{}
 	for _, c := range sumSeconds(r.seconds).claims {
 		switch {
 		case c.owner == c.previousOwner:
+			continue
+		case c.reason == store.ClaimReturn && c.owner.self.URL == leftURLs[c.room]:
+			delete(leftURLs, c.room)
 			continue
 		case c.reason == store.ClaimRebalance:
 			rebalanceCount++
 		case r.fault.mayMoveRooms && slices.Contains(r.faultyNodes, c.previousOwner),
 			r.fault.mayRelieveNodes && c.reason == store.ClaimEvacuation && c.previousOwner.usage.wasOverloaded:
 			forcedCount++
+			leftURLs[c.room] = c.previousOwner.self.URL
 		default:
 			needlessCount++
 		}
@@ -105,7 +109,7 @@ func (r *result) checkCost() []check {
 	if r.fault.needsRelays {
 		extraSeconds += relayedPacket.getCost(total.work[relayedPacket]).Seconds()
 	}
-	bytesPerWatch := float64((len(total.claims)+total.events[createdRooms])*watchBytesPerClaim+r.nodeCount*watchBytesPerNode) + nodes*watchBytesPerFaultyNode
+	bytesPerWatch := float64((len(total.claims)+total.events[createdRooms])*watchBytesPerClaim+r.nodeCount*(1+2*r.fault.overloadsPerNode)*watchBytesPerNode) + nodes*watchBytesPerFaultyNode
 	return []check{
 		checkCounter("client connections", clientConnections, connections),
 		checkCounter("peer calls", peerCalls, votes+connections*peerCallsPerConnection+nodes*peerCallsPerNode),
@@ -117,10 +121,10 @@ func (r *result) checkCost() []check {
 	}
 }
 
-// checkRecovery compares the last seconds of the run with the baseline. Rebalancing may continue, with its handshakes.
+// checkRecovery compares the last seconds of the run with the baseline. Rebalancing and returns may continue, with their handshakes.
 func (r *result) checkRecovery() []check {
 	baseline, last := sumSeconds(r.baseline), sumSeconds(r.seconds[len(r.seconds)-len(r.baseline):])
-	isRebalancing := func(c claim) bool { return c.reason == store.ClaimRebalance }
+	isRebalancing := func(c claim) bool { return c.reason == store.ClaimRebalance || c.reason == store.ClaimReturn }
 	claims, extraSeconds := slices.DeleteFunc(last.claims, isRebalancing), 0.0
 	if recent := r.seconds[max(len(r.seconds)-rebalancingSeconds, 0):]; slices.ContainsFunc(sumSeconds(recent).claims, isRebalancing) {
 		extraSeconds = float64(last.events[clientConnections]) * cpuTimePerConnection.Seconds()

@@ -19,6 +19,7 @@ func listFailedChecks(checks []check) (names []string) {
 
 func TestChecksTellForcedMovesFromOthers(t *testing.T) {
 	faulty, healthy, other := &node{}, &node{}, &node{}
+	faulty.self.URL = "wss://faulty"
 	forced := claim{room: "a", reason: store.ClaimSuspected, previousOwner: faulty, owner: healthy}
 	rebalance := func(room string) claim {
 		return claim{room: room, reason: store.ClaimRebalance, previousOwner: healthy, owner: other}
@@ -31,6 +32,8 @@ func TestChecksTellForcedMovesFromOthers(t *testing.T) {
 		"claimed again by its owner":        {[]claim{{room: "a", reason: store.ClaimReclaim, previousOwner: healthy, owner: healthy}}, nil, nil},
 		"from a healthy node":               {[]claim{{room: "a", reason: store.ClaimSuspected, previousOwner: healthy, owner: other}}, nil, []string{"needless moves"}},
 		"twice":                             {[]claim{forced, rebalance("a")}, nil, []string{"repeated moves"}},
+		"returned":                          {[]claim{forced, {room: "a", reason: store.ClaimReturn, previousOwner: healthy, owner: faulty}}, nil, nil},
+		"returned to another node":          {[]claim{forced, {room: "a", reason: store.ClaimReturn, previousOwner: healthy, owner: other}}, nil, []string{"needless moves", "repeated moves"}},
 		"rebalanced more than forced":       {[]claim{forced, rebalance("b"), rebalance("c")}, nil, []string{"rebalancing moves"}},
 		"in the end":                        {nil, []claim{forced}, []string{"at the end: claims"}},
 	} {

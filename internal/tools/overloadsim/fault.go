@@ -54,6 +54,8 @@ type allowance struct {
 	needsVotes bool
 	// needsRelays tells that other nodes may relay the affected clients.
 	needsRelays bool
+	// overloadsPerNode is how often each node may begin and end to shed media, which it publishes.
+	overloadsPerNode int
 	// These two are means over the affected clients.
 	connectionsPerClient float64
 	timeWithoutMedia     time.Duration
@@ -83,6 +85,10 @@ var faults = []fault{
 	{"zone-loss", "a third of the nodes never answer again", 0, loseZone, failoverAllowance},
 	{"zone-restart", "a third of the nodes crash, and start again", 6 * time.Second, restartZone, failoverAllowance},
 	{"small-links-zone-pause", "a third of the nodes stop and continue, and no link carries more than 1.3 times the mean load", 12 * time.Second, pauseZoneOnSmallLinks,
+		allowance{mayMoveRooms: true, mayRelieveNodes: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
+	{"noisy-links", "the load fills 60 to 75% of every link, whose rate has dips of up to 4 s", 30 * time.Second, startNoisyLinks,
+		allowance{overloadsPerNode: 3, connectionsPerClient: 0.2}},
+	{"noisy-links-zone-pause", "the same, while a third of the nodes stop and continue", 15 * time.Second, pauseZoneOnNoisyLinks,
 		allowance{mayMoveRooms: true, mayRelieveNodes: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}},
 	{"drain", "one node drains, exits and starts again", 0, drainNode, allowance{mayMoveRooms: true, connectionsPerClient: 3}},
 	{"starved-node", "one node has half of the CPU time that it needs", 10 * time.Second, starveNode,
@@ -237,6 +243,10 @@ func pauseZoneOnSmallLinks(w *world, duration time.Duration) []*node {
 	for _, n := range w.nodes {
 		n.usage.maxLinkLoad = smallLinkFactor * meanLoad
 	}
+	return pauseZone(w, duration)
+}
+
+func pauseZone(w *world, duration time.Duration) []*node {
 	nodes := loseZone(w, 0)
 	for _, n := range nodes {
 		n.state = nodePaused

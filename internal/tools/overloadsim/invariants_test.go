@@ -12,6 +12,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
@@ -51,6 +53,7 @@ type checkedRun struct {
 	firstSeconds       counts
 	affectedCount      int
 	largestInheritance float64
+	claimCounts        map[store.ClaimReason]int
 	tables             string
 }
 
@@ -67,7 +70,7 @@ func getRun(t *testing.T, config config, faultName string, duration time.Duratio
 		var tables strings.Builder
 		const afterSeconds = recoverySeconds + baselineSeconds
 		r := runAndDescribe(&tables, config, f, afterSeconds)
-		checkedRuns[key] = &checkedRun{r.listChecks(), sumSeconds(r.seconds[:afterSeconds]).counts, r.affectedClientCount, getLargestInheritance(r), tables.String()}
+		checkedRuns[key] = &checkedRun{r.listChecks(), sumSeconds(r.seconds[:afterSeconds]).counts, r.affectedClientCount, getLargestInheritance(r), countClaims(sumSeconds(r.seconds).claims), tables.String()}
 	}
 	return checkedRuns[key]
 }
@@ -75,7 +78,7 @@ func getRun(t *testing.T, config config, faultName string, duration time.Duratio
 // faultVariants run on fewer nodes, because a similar fault runs on all.
 var faultVariants = []string{
 	"store-stall-joins", "store-stall-zone-loss", "store-loss-one", "pause", "zone-restart", "small-links-zone-pause", "drain", "starved-node",
-	"long-full-links", "noisy-hosts", "relayed-clients", "relayed-zone",
+	"long-full-links", "noisy-hosts", "relayed-clients", "relayed-zone", "noisy-links", "noisy-links-zone-pause",
 }
 
 func TestReactionIsSmallerThanTheFault(t *testing.T) {
@@ -103,6 +106,19 @@ func TestRoomsOfAFailedNodeOrZoneSpreadEvenly(t *testing.T) {
 	for faultName, maxShare := range map[string]float64{"crash": 0.15, "zone-loss": 0.75} {
 		assert.LessOrEqual(t, getRun(t, config, faultName, 0).largestInheritance, maxShare, faultName)
 	}
+}
+
+func TestRoomsReturnToARecoveredZoneAndFewOthersMove(t *testing.T) {
+	const minReturnedShare, maxOtherShare = 0.9, 0.03
+	config := getTestConfig()
+	if !*isFull {
+		config.nodeCount = 2 * smallNodeCount
+	}
+	run := getRun(t, config, "noisy-links-zone-pause", 0)
+	counts := run.claimCounts
+	assert.GreaterOrEqual(t, float64(counts[store.ClaimReturn]), minReturnedShare*float64(counts[store.ClaimSuspected]), run.tables)
+	assert.LessOrEqual(t, float64(counts[store.ClaimEvacuation]+counts[store.ClaimRebalance]), maxOtherShare*float64(counts[store.ClaimSuspected]), run.tables)
+	assert.Zero(t, counts[store.ClaimReclaim], run.tables)
 }
 
 // getLargestInheritance returns the most rooms that one node has taken from the faulty ones, as a share of the rooms per faulty node.

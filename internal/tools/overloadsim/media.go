@@ -103,12 +103,20 @@ func (c *client) startHandshake(path *mediaPath) {
 	c.shard.sendMessage(n.actor, w.tick+(2*handshakeRoundTrips-1)*c.latencyTicks, func() {
 		n.queueJob(func() {
 			n.chargeWork(dtlsHandshake, 1)
-			n.sendMessage(c.shard.actor, w.tick+c.latencyTicks, func() {
+			n.sendMessage(c.shard.actor, n.drawHandshakeTick()+c.latencyTicks, func() {
 				path.hasKeys = true
 				c.queueStep()
 			})
 		})
 	})
+}
+
+// drawHandshakeTick returns when the last flight of a DTLS handshake leaves a noisyLink.
+func (n *node) drawHandshakeTick() int {
+	if n.linkLossRate == 0 {
+		return n.world.tick
+	}
+	return n.drawTransmissionTick(n.world.tick, n.random)
 }
 
 // receivePackets also tells the replica that the client's packets arrive, as package forward does.

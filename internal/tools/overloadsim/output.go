@@ -72,11 +72,16 @@ func writeRow(output io.Writer, label any, s *second) {
 	fmt.Fprintln(output, " "+formatClaims(s.claims))
 }
 
-func formatClaims(claims []claim) string {
+func countClaims(claims []claim) map[store.ClaimReason]int {
 	countsByReason := map[store.ClaimReason]int{}
 	for _, c := range claims {
 		countsByReason[c.reason]++
 	}
+	return countsByReason
+}
+
+func formatClaims(claims []claim) string {
+	countsByReason := countClaims(claims)
 	var parts []string
 	for _, reason := range slices.Sorted(maps.Keys(countsByReason)) {
 		parts = append(parts, fmt.Sprint(reason, "=", countsByReason[reason]))

@@ -102,7 +102,7 @@ func (s *Scanner) scanLine(nodeIndex int, line []byte) {
 		switch entry.Reason {
 		case store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable, store.ClaimIsolated, store.ClaimEvacuation, store.ClaimOrphan:
 			s.ownership.Takeovers++
-		case store.ClaimRebalance:
+		case store.ClaimRebalance, store.ClaimReturn:
 			s.ownership.Rebalances++
 		case store.ClaimHandover:
 			s.ownership.Handovers++
