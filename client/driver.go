@@ -17,6 +17,7 @@ type driver struct {
 	sockets      map[uint64]*socket
 	transports   map[uint64]*mediaTransport
 	selection    clientstate.SelectTransports
+	activeLink   activeLink
 	earlyTarget  earlyTarget
 	reportJoined func()
 	// hasReportedEnd precedes hasEnded while an abandoned join leaves in the background.

@@ -22,10 +22,15 @@ var pathStates = map[mediaclient.State]clientstate.PathState{
 // mediaTransport is the transport of one link.
 type mediaTransport struct {
 	*mediaclient.Conn
-	nodeName string
-	codecs   codecTable
+	codecs codecTable
 	// The streams belong to the driver's goroutine.
 	sending, receiving []table.Stream
+}
+
+// activeLink is the transport to send on, and the node at which it ends.
+type activeLink struct {
+	transportID uint64
+	url         string
 }
 
 // route is a clientstate.SelectTransports for the goroutines that write and receive packets.
@@ -74,8 +79,11 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 		d.configureTransport(effect)
 		d.publishRoute()
 	case clientstate.SelectTransports:
-		if effect.SendID != 0 && effect.SendID != d.selection.SendID {
-			d.session.config.Trace.reportActivated(effect)
+		// A moved transport is selected just before its replica's activation is known.
+		if link := (activeLink{effect.SendID, effect.URL}); link != d.activeLink && (effect.SendID == 0 || effect.Activation.Epoch != 0) {
+			if d.activeLink = link; effect.SendID != 0 {
+				d.session.config.Trace.reportActivated(effect)
+			}
 		}
 		if effect.Activation.Number != 0 {
 			d.session.remoteTracks.recordSuspectedOwner()
@@ -85,6 +93,14 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 	case clientstate.MovePlanned:
 		d.session.remoteTracks.recordPlannedMove()
 		d.session.remoteTracks.expectReturns(d.selection.PrimaryID)
+	case clientstate.CheckStandbyPath:
+		if checked := d.transports[effect.TransportID]; checked != nil {
+			checked.SetStandby(mediaclient.Node{Name: effect.Node.Name, URL: effect.Node.URL, Candidates: effect.Candidates})
+		}
+	case clientstate.MoveTransport:
+		if moved := d.transports[effect.TransportID]; moved != nil {
+			moved.MoveToNode(mediaclient.Node{Name: effect.Node.Name, URL: effect.Node.URL, Candidates: effect.Candidates})
+		}
 	case clientstate.RebindTransport:
 		for _, open := range d.transports {
 			open.Rebind()
@@ -120,7 +136,7 @@ func (d *driver) publishRoute() {
 func (d *driver) configureTransport(configure clientstate.ConfigureTransport) {
 	configured := d.transports[configure.TransportID]
 	if configured == nil {
-		configured = &mediaTransport{nodeName: configure.Node.Name}
+		configured = &mediaTransport{}
 		d.transports[configure.TransportID] = configured
 		configured.Conn = mediaclient.Connect(d.buildMediaConfig(configured, configure))
 	}
@@ -152,9 +168,10 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 	s, transportID := d.session, configure.TransportID
 	return mediaclient.Config{
 		Certificate: d.certificate, Local: configure.Local, Remote: configure.Remote, Dial: s.config.Dial,
+		MayMove: configure.MayMove, Node: mediaclient.Node{Name: configure.Node.Name, URL: configure.Node.URL},
 		OnPacket: func(trackID string, packet *rtp.Packet, captureTime time.Time) {
 			s.receivePacket(configured, transportID, Packet{
-				TrackID: trackID, Codec: configured.codecs.getCodec(packet).GetName(), Node: configured.nodeName, CaptureTime: captureTime, RTP: packet,
+				TrackID: trackID, Codec: configured.codecs.getCodec(packet).GetName(), Node: configured.GetNodeName(), CaptureTime: captureTime, RTP: packet,
 			})
 		},
 		OnDuplicate: s.config.Trace.reportDuplicate,
@@ -165,6 +182,10 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 		OnActivation: func(activation table.Activation) {
 			s.inbox.Put(clientstate.Activated{TransportID: transportID, Activation: protocol.Activation(activation)})
 		},
+		OnStandbyChange: func(url string, isAnswered bool) {
+			s.inbox.Put(clientstate.StandbyPathChanged{TransportID: transportID, URL: url, IsAnswered: isAnswered})
+		},
+		OnMove: func(url string) { s.inbox.Put(clientstate.TransportMoved{TransportID: transportID, URL: url}) },
 		OnStateChange: func(state mediaclient.State) {
 			s.inbox.Put(clientstate.PathChanged{TransportID: transportID, State: pathStates[state]})
 		},

@@ -16,7 +16,9 @@ type Trace struct {
 	Closed   func(generation uint64)
 	// Attached is called when the SDK accepts a welcome from the room's owner.
 	Attached func(generation uint64, epoch int64, welcome protocol.Welcome)
-	// Activated is called when the SDK starts to send on another transport, which leads to the replica at url.
+	// Moved is called when the replica of a connection continues the transport that led to the owner.
+	Moved func(generation, transportID uint64)
+	// Activated is called when the SDK starts to send on another transport or to another replica, which is at url.
 	Activated func(transportID uint64, url string, activation protocol.Activation)
 	// Requested is called when a change gets its request id, and Completed with its final outcome.
 	Requested func(protocol.Request)
@@ -73,6 +75,10 @@ func (t *Trace) reportEffect(effect clientstate.Effect) {
 	case clientstate.Attached:
 		if t.Attached != nil {
 			t.Attached(effect.Generation, effect.Epoch, effect.Welcome)
+		}
+	case clientstate.MoveTransport:
+		if t.Moved != nil {
+			t.Moved(effect.Generation, effect.TransportID)
 		}
 	case clientstate.Requested:
 		callIfSet(t.Requested, effect.Request)

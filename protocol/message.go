@@ -42,6 +42,8 @@ type ClientMessage struct {
 	History *HistoryQuery   `json:"history,omitzero"`
 	// Moved answers a Move. The client's later Negotiations are for that transport.
 	Moved *TransportVersion `json:"moved,omitzero"`
+	// Vote grants a Ballot.
+	Vote *Ballot `json:"vote,omitzero"`
 }
 
 // ServerMessage is one message from a node. Exactly one field besides Epoch is set.
@@ -61,6 +63,8 @@ type ServerMessage struct {
 	History     *HistoryPage `json:"history,omitzero"`
 	// Move tells that the sender continues the client's transport to the owner, in place of the connection's.
 	Move *TransportVersion `json:"move,omitzero"`
+	// Ballot is repeated until the client's Vote.
+	Ballot *Ballot `json:"ballot,omitzero"`
 	// NewOwner tells that the room has moved. The connection stays open as a link to a replica.
 	NewOwner *Redirect `json:"new_owner,omitzero"`
 	// Redirect and Error are the last message of a connection.

@@ -26,3 +26,10 @@ type TransportVersion struct {
 	// Version is the session version in the origin line of the node's last description, which the client has applied.
 	Version uint64 `json:"version"`
 }
+
+// Ballot asks the client to choose the replica that gets the rest of a transport's SRTP indexes. The two replicas of a grant
+// have numbers that differ only in the lowest bit. A client grants at most one of them, and none of an earlier grant.
+type Ballot struct {
+	TransportID uint64 `json:"transport_id"`
+	Number      uint32 `json:"number"`
+}

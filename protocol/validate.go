@@ -150,8 +150,9 @@ func (r Request) ValidateChange() error {
 
 func (m ClientMessage) validate() error {
 	switch {
-	case countTrue(m.Hello != nil, m.Request != nil, m.Negotiation != nil, m.Ping != nil, m.Preferences != nil, m.Lossy != nil, m.History != nil, m.Moved != nil) != 1:
-		return errors.New("message must have exactly one of hello, request, negotiation, ping, preferences, lossy, history and moved")
+	case countTrue(m.Hello != nil, m.Request != nil, m.Negotiation != nil, m.Ping != nil, m.Preferences != nil, m.Lossy != nil, m.History != nil,
+		m.Moved != nil, m.Vote != nil) != 1:
+		return errors.New("message must have exactly one of hello, request, negotiation, ping, preferences, lossy, history, moved and vote")
 	case m.Hello != nil:
 		return m.Hello.validate()
 	case m.Request != nil:

@@ -68,6 +68,7 @@ export interface ClientMessage {
   lossy?: MessageContent;
   history?: HistoryQuery;
   moved?: TransportVersion;
+  vote?: Ballot;
 }
 
 export interface ServerMessage {
@@ -84,6 +85,7 @@ export interface ServerMessage {
   lossy?: MessageInfo[];
   history?: HistoryPage;
   move?: TransportVersion;
+  ballot?: Ballot;
   new_owner?: Redirect;
   redirect?: Redirect;
   error?: ErrorInfo;
@@ -155,6 +157,11 @@ export interface HistoryQuery {
 export interface TransportVersion {
   transport_id: number;
   version: number;
+}
+
+export interface Ballot {
+  transport_id: number;
+  number: number;
 }
 
 export interface Welcome {

@@ -48,7 +48,7 @@ func (c *Client) handleNewOwner(owner protocol.Redirect) {
 func (c *Client) selectActiveLink() {
 	best := c.activeLink
 	for _, l := range c.links {
-		if l.activation.Epoch == c.epoch && (best == nil || c.isPreferred(l, best)) {
+		if l.activation.Epoch == c.epoch && !l.transport.hasLeft && (best == nil || c.isPreferred(l, best)) {
 			best = l
 		}
 	}

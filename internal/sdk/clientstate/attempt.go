@@ -141,6 +141,9 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 		Secret: c.config.Secret, Generation: opened.generation, Epoch: c.epoch, Codecs: c.config.Codecs,
 		Passive: opened.isPassive, Capabilities: []string{protocol.CapabilityLinks, protocol.CapabilityMessages},
 	}
+	if c.config.MovesTransport {
+		hello.Capabilities = append(hello.Capabilities, protocol.CapabilityMovingTransport)
+	}
 	if c.config.ReportsQuality {
 		hello.Capabilities = append(hello.Capabilities, protocol.CapabilityQuality)
 	}

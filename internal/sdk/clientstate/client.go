@@ -36,6 +36,8 @@ type Config struct {
 	LayerCounts map[string]int
 	// NoStandby keeps a link to the standby only for the moment of a planned move.
 	NoStandby bool
+	// MovesTransport lets a standby continue the transport to the owner.
+	MovesTransport bool
 	// Codecs is protocol.Hello.Codecs.
 	Codecs []protocol.Codec
 	// ReportsSpeakers asks the replicas for the messages that cause SpeakersChanged.
@@ -83,6 +85,8 @@ type Client struct {
 	links []*link
 	// ownerLink is the link of welcome, and activeLink the one to send on. Either may be nil.
 	ownerLink, activeLink *link
+	// ownerTransport is the transport that ownerLink had at that welcome, until it closes. It may have moved to another link.
+	ownerTransport *transport
 	// primary is nil unless the session is attached to the owner, through ownerLink.
 	primary       *attachment
 	nextStandbyAt time.Duration
@@ -104,6 +108,7 @@ type Client struct {
 	simulcastTracks []simulcastTrack
 
 	messenger messenger
+	mover     mover
 
 	effects []Effect
 }
@@ -137,6 +142,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 		c.sendRequests() // Requests precede the offer that reflects them.
 		c.messenger.sendQueryIfDue(c)
 		c.advanceLinks()
+		c.advanceMoves()
 		c.selectActiveLink()
 		c.reportLayerDemand()
 		c.reportSpeakers()
@@ -156,7 +162,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 // NextTimeout returns how long the driver may wait for an input before it calls Step.
 func (c *Client) NextTimeout() time.Duration {
 	hasDeferredMessage := func(l *link) bool {
-		return l.connection != nil && l.transport.intentOutdated || c.hasUnsentPreferences(l)
+		return l.connection != nil && l.transport.intentOutdated && l.transport.mayNegotiate() || c.hasUnsentPreferences(l)
 	}
 	if c.primary == nil || c.search != nil || !c.hasReceivedWithin(c.ownerLink, silenceTimeout) || c.findLink(hasDeferredMessage) != nil {
 		return searchTickInterval
@@ -198,6 +204,7 @@ func (c *Client) endSession(err error) {
 	for _, l := range slices.Clone(c.links) {
 		c.closeLink(l)
 	}
+	c.closeReplacedTransports(c.uptime + replacedLifetime)
 	c.search = nil
 	c.state = StateEnded
 	c.emit(Ended{Err: err})

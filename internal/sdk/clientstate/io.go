@@ -103,6 +103,8 @@ type ConfigureTransport struct {
 	Node               protocol.Node
 	Local, Remote      sdp.Endpoint
 	Sending, Receiving []table.Stream
+	// MayMove tells that a CheckStandbyPath or a MoveTransport may follow.
+	MayMove bool
 }
 
 // RebindTransport moves every transport to new sockets.

@@ -24,6 +24,7 @@ type link struct {
 	paused               *protocol.Paused
 	layerCounts          map[string]int
 	usedAt               time.Duration
+	move                 linkMove
 }
 
 // connection is a WebSocket that has been welcomed.
@@ -83,8 +84,10 @@ func (c *Client) attachLink(welcomed *attempt, welcome protocol.Welcome) *link {
 		c.closeConnection(attached)
 	} else {
 		attached = &link{node: welcome.Node, transport: newTransport(welcomed, c.uptime)}
+		attached.transport.mayMove = c.config.MovesTransport && welcome.HasCapability(protocol.CapabilityMovingTransport)
 		c.links = append(c.links, attached)
 	}
+	attached.move.lastGeneration = welcomed.generation
 	attached.connection = &connection{generation: welcomed.generation, receivedAt: c.uptime, nextPingAt: c.uptime + protocol.PingInterval}
 	attached.paused, attached.usedAt = nil, c.uptime
 	c.restartPreferences(attached)
@@ -102,12 +105,22 @@ func (c *Client) handleLinkMessage(l *link, message protocol.ServerMessage) {
 		c.primary = nil // The replica has lost the room.
 	}
 	switch {
+	case message.Welcome != nil && message.Epoch >= c.epoch && l.transport.hasLeft:
+		// The owner has reversed the move, and needs a new transport.
+		c.closeLink(l)
+		c.followRedirect(protocol.Redirect{Node: message.Welcome.Node, Epoch: message.Epoch})
 	case message.Welcome != nil && message.Epoch >= c.epoch:
 		l.paused = nil
 		c.restartPreferences(l)
 		c.acceptOwner(l, message.Epoch, *message.Welcome, 0)
 	case message.Negotiation != nil:
 		c.handleNegotiation(l, *message.Negotiation)
+	case message.Move != nil:
+		c.handleMove(l, *message.Move)
+	case message.Ballot != nil:
+		if l.transport.id == message.Ballot.TransportID && l.transport.tryVote(message.Ballot.Number) {
+			c.sendOnLink(l, protocol.ClientMessage{Vote: message.Ballot})
+		}
 	case message.Paused != nil:
 		l.paused = message.Paused
 	case message.Speakers != nil:
@@ -128,6 +141,7 @@ func (c *Client) handleLinkMessage(l *link, message protocol.ServerMessage) {
 	case message.Error != nil:
 		c.closeConnection(l)
 	case message.Heartbeat != nil:
+		l.move.recordContinuation(message.Heartbeat.Continues)
 		c.handleActivation(l, message.Heartbeat.Activation)
 	}
 }
@@ -139,6 +153,8 @@ func (c *Client) advanceLinks() {
 			c.closeConnection(l)
 		}
 		switch {
+		case c.isObsolete(l):
+			c.closeLink(l)
 		case l == c.ownerLink || l == c.activeLink || c.isStandbyExpected() && l.node.URL == c.welcome.Link.URL:
 			l.usedAt = c.uptime
 		case l.connection == nil || c.uptime-l.usedAt >= unusedLinkTimeout:
@@ -176,11 +192,16 @@ func (c *Client) closeConnection(l *link) {
 func (c *Client) closeLink(l *link) {
 	c.closeConnection(l)
 	if l == c.ownerLink {
-		c.setOwnerLink(nil)
+		c.ownerLink = nil
+	}
+	if l.transport == c.ownerTransport {
+		c.setOwnerTransport(nil)
 	}
 	if l == c.activeLink {
 		c.activeLink = nil
 	}
 	c.links = slices.DeleteFunc(c.links, func(other *link) bool { return other == l })
-	c.emit(CloseTransport{TransportID: l.transport.id})
+	if !l.transport.hasLeft {
+		c.emit(CloseTransport{TransportID: l.transport.id})
+	}
 }

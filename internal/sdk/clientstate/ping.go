@@ -35,6 +35,7 @@ func (c *Client) buildPing(l *link) (ping protocol.Ping) {
 	if !c.isPrimary(l) {
 		ping.NeedsOwner = c.needsOwner()
 		ping.OwnerSilent = ping.NeedsOwner && !c.isOwnerResponsive() && !c.isMediaFlowing()
+		ping.Movable = c.describeMovable(l)
 		return ping
 	}
 	ping.MediaSilent = l.transport.isSilent

@@ -42,11 +42,17 @@ func (c *Client) acceptOwner(l *link, epoch int64, welcome protocol.Welcome, las
 		c.reportModeratedJoin()
 	}
 	c.welcome, c.epoch, c.search, c.promotionDeadline = &welcome, epoch, nil, 0
+	for _, other := range c.links {
+		if other.activation == (protocol.Activation{Epoch: epoch}) {
+			other.activation = protocol.Activation{} // It has arrived from this owner, on a transport that has left it.
+		}
+	}
 	c.primary, l.activation = &attachment{lastSentID: lastSentID}, protocol.Activation{Epoch: epoch}
 	l.connection.nextPingAt = min(l.connection.nextPingAt, c.uptime+protocol.PingInterval)
 	c.messenger.recordCapabilities(c, welcome.Capabilities)
 	c.emit(Attached{Generation: l.connection.generation, Epoch: epoch, Welcome: welcome})
-	c.setOwnerLink(l)
+	c.ownerLink = l
+	c.setOwnerTransport(l.transport)
 	c.nameStandby(welcome.Link)
 }
 

@@ -9,31 +9,31 @@ import (
 // Transitioned effects describe the transport to the owner. When that becomes another one, the previous one is
 // reported as superseded, and the new one starts stable, or with the offer that it has outstanding.
 
-// setOwnerLink records the link of the last Welcome from an owner, or nil once that link has closed.
-func (c *Client) setOwnerLink(l *link) {
-	if l == c.ownerLink {
+// setOwnerTransport records the transport of the last Welcome from an owner, or nil once that has closed.
+func (c *Client) setOwnerTransport(t *transport) {
+	if t == c.ownerTransport {
 		return
 	}
-	if previous := c.ownerLink; previous != nil {
+	if previous := c.ownerTransport; previous != nil {
 		transition := negotiation.Transition{Operation: "supersede", From: negotiation.Stable, To: "closed"}
-		if transition.OfferID = previous.transport.negotiator.PendingOfferID(); transition.OfferID != 0 {
+		if transition.OfferID = previous.negotiator.PendingOfferID(); transition.OfferID != 0 {
 			transition.From = negotiation.HaveLocalOffer
 		}
 		c.reportTransitions(previous, transition)
 	}
-	if c.ownerLink = l; l != nil && l.transport.negotiator.PendingOfferID() != 0 {
+	if c.ownerTransport = t; t != nil && t.negotiator.PendingOfferID() != 0 {
 		// A collision outlives its transport, so the chain of offers does not start anew.
-		l.transport.stableAt = min(l.transport.stableAt, c.ownerStableAt)
-		c.reportTransitions(l, negotiation.Transition{
-			Operation: negotiation.LocalOffer, From: negotiation.Stable, To: negotiation.HaveLocalOffer, OfferID: l.transport.negotiator.PendingOfferID(),
+		t.stableAt = min(t.stableAt, c.ownerStableAt)
+		c.reportTransitions(t, negotiation.Transition{
+			Operation: negotiation.LocalOffer, From: negotiation.Stable, To: negotiation.HaveLocalOffer, OfferID: t.negotiator.PendingOfferID(),
 		})
 	}
 }
 
-func (c *Client) reportTransitions(l *link, transitions ...negotiation.Transition) {
-	if l == c.ownerLink {
+func (c *Client) reportTransitions(t *transport, transitions ...negotiation.Transition) {
+	if t == c.ownerTransport {
 		for _, transition := range transitions {
-			c.emit(Transitioned{TransportID: l.transport.id, Transition: transition})
+			c.emit(Transitioned{TransportID: t.id, Transition: transition})
 		}
 	}
 }
@@ -42,7 +42,7 @@ func (c *Client) reportTransitions(l *link, transitions ...negotiation.Transitio
 func (c *Client) markSettledTransition() {
 	for index, effect := range slices.Backward(c.effects) {
 		if last, isTransition := effect.(Transitioned); isTransition {
-			last.IsSettled = c.ownerLink != nil && c.ownerLink.transport.negotiator.PendingOfferID() == 0
+			last.IsSettled = c.ownerTransport != nil && c.ownerTransport.negotiator.PendingOfferID() == 0
 			c.effects[index] = last
 			return
 		}

@@ -24,7 +24,16 @@ type transport struct {
 	ready    bool
 	// isSilent tells that the last PathChanged was PathDisconnected.
 	isSilent bool
+	// mayMove tells that its replica has protocol.CapabilityMovingTransport. awaitsMove lasts from a move until the next
+	// replica's protocol.ServerMessage.Move.
+	mayMove, awaitsMove bool
+	// hasLeft marks the placeholder of a transport that has moved to another link. Its id is 0.
+	hasLeft bool
+	// lastVote is the number of the last protocol.Ballot that the client has granted.
+	lastVote uint32
 }
+
+func (t *transport) mayNegotiate() bool { return !t.awaitsMove && !t.hasLeft }
 
 // newTransport returns the transport whose first offer was in the Hello of welcomed.
 func newTransport(welcomed *attempt, now time.Duration) *transport {
@@ -65,8 +74,8 @@ func (c *Client) recordStableStates() {
 	}
 	if c.welcome == nil {
 		c.ownerStableAt = c.uptime
-	} else if c.ownerLink != nil {
-		c.ownerStableAt = c.ownerLink.transport.stableAt
+	} else if c.ownerTransport != nil {
+		c.ownerStableAt = c.ownerTransport.stableAt
 	}
 }
 
@@ -75,11 +84,16 @@ func (c *Client) recordStableStates() {
 func (c *Client) continueTransport(l *link) {
 	l.transport.ready = false
 	c.emit(VerifyTransport{TransportID: l.transport.id})
-	c.setIntent(l.transport.negotiator)
-	c.applyNegotiation(l, l.transport.negotiator.Resend())
+	if l.transport.mayNegotiate() {
+		c.setIntent(l.transport.negotiator)
+		c.applyNegotiation(l, l.transport.negotiator.Resend())
+	}
 }
 
 func (c *Client) handleNegotiation(l *link, message protocol.Negotiation) {
+	if !l.transport.mayNegotiate() {
+		return
+	}
 	c.sendRequests()
 	c.updateIntent(l.transport)
 	output, err := l.transport.negotiator.Receive(message)
@@ -93,6 +107,9 @@ func (c *Client) handleNegotiation(l *link, message protocol.Negotiation) {
 // advanceNegotiation offers a changed intent, once per Step, and detects a stuck negotiation.
 func (c *Client) advanceNegotiation(l *link) {
 	t := l.transport
+	if !t.mayNegotiate() {
+		return
+	}
 	if t.intentOutdated {
 		c.updateIntent(t)
 		c.applyNegotiation(l, t.negotiator.Negotiate())
@@ -114,12 +131,12 @@ func (c *Client) hasMedia() bool {
 
 func (c *Client) applyNegotiation(l *link, output negotiation.Output) {
 	t := l.transport
-	c.reportTransitions(l, output.Transitions...)
+	c.reportTransitions(t, output.Transitions...)
 	// The streams are set before the answer is sent, which makes the replica start forwarding.
 	if remote, negotiated := t.negotiator.Remote(); negotiated && output.StreamsChanged {
 		c.emit(ConfigureTransport{
 			TransportID: t.id, Node: l.node, Local: t.negotiator.Local(), Remote: remote,
-			Sending: t.negotiator.Sending(), Receiving: t.negotiator.Receiving(),
+			Sending: t.negotiator.Sending(), Receiving: t.negotiator.Receiving(), MayMove: t.mayMove,
 		})
 	}
 	if output.Message != nil {

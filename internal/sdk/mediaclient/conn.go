@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtp"
@@ -42,8 +43,9 @@ const (
 type Config struct {
 	Certificate   *transport.Certificate
 	Local, Remote sdp.Endpoint
-	// MayMove allows MoveTo.
+	// MayMove allows MoveTo and SetStandby. Node has the name and the URL of the first node.
 	MayMove bool
+	Node    Node
 	// Dial returns a connected socket for the network "udp" or "tcp". The default is a net.Dialer.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// OnPacket gets each packet at most once, in arrival order, one call at a time. packet is valid
@@ -58,6 +60,9 @@ type Config struct {
 	OnUnconfirmedTail func(trackID string)
 	// OnActivation gets the activation that the server announces, whenever that is higher than the last one.
 	OnActivation func(table.Activation)
+	// OnStandbyChange tells whether the node of SetStandby answers. OnMove precedes the activation of a transport's next node.
+	OnStandbyChange func(url string, isAnswered bool)
+	OnMove          func(url string)
 }
 
 // Conn is one transport. It is safe for concurrent use. The track id of an outgoing stream is the result of
@@ -73,10 +78,14 @@ type Conn struct {
 	// wakeup makes the control goroutine run before its timer expires.
 	wakeup chan struct{}
 	reader reader
+	// node is the one to which the transport sends.
+	node atomic.Pointer[Node]
 
-	mutex   sync.Mutex
-	state   State
-	path    path
+	mutex sync.Mutex
+	state State
+	path  path
+	// standby is nil without SetStandby.
+	standby *standbyPath
 	session *transport.Session
 	// isVerifying lasts from VerifyPath to the next authenticated packet, which sets repeatsState.
 	isVerifying, repeatsState bool
@@ -120,6 +129,7 @@ func Connect(config Config) *Conn {
 			c.path.WriteDatagram(datagram)
 		},
 	})
+	c.node.Store(&config.Node)
 	c.session.FollowsAdvances = config.MayMove
 	c.reader.conn, c.session.UsesParity, c.session.RepeatsDatagrams = c, true, true
 	go c.runHandshake(ctx)
@@ -166,6 +176,11 @@ func (c *Conn) Rebind() {
 func (c *Conn) MoveTo(candidates []netip.AddrPort) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.dialNextNode(candidates)
+}
+
+// dialNextNode requires the mutex.
+func (c *Conn) dialNextNode(candidates []netip.AddrPort) {
 	c.config.Remote.Candidates, c.path.candidateIndex, c.path.isMoving, c.path.dialAt = candidates, 0, true, time.Now()
 	c.session.ExpectAdvances(maps.Values(c.receivers))
 	c.wakeControlLoop()

@@ -25,6 +25,8 @@ type controlEffects struct {
 	state            State
 	repeatsState     bool
 	activation       table.Activation
+	node             *Node
+	standby          standbyStatus
 	keyframeTrackIDs []string
 	tailTrackIDs     []string
 	retransmitFlight bool
@@ -40,6 +42,7 @@ func (c *Conn) runControlLoop(ctx context.Context) {
 	for reported := (controlEffects{state: Connecting}); ; {
 		c.dialIfDue(ctx)
 		c.searchIfDue(ctx)
+		c.dialStandbyIfDue(ctx)
 		effects := c.runTimers(ctx)
 		if ctx.Err() != nil {
 			return
@@ -66,6 +69,7 @@ func (c *Conn) applyEffects(effects, reported controlEffects) {
 	if (effects.state != reported.state || effects.repeatsState) && c.config.OnStateChange != nil {
 		c.config.OnStateChange(effects.state)
 	}
+	c.reportStandby(effects, reported)
 	if effects.activation != reported.activation && c.config.OnActivation != nil {
 		c.config.OnActivation(effects.activation)
 	}
@@ -103,6 +107,9 @@ func (c *Conn) runTimers(ctx context.Context) controlEffects {
 		c.state = Failed
 	}
 	effects.timeout = min(c.detectSilence(ctx, now), c.path.checkAt.Sub(now), c.computeDialTime().Sub(now))
+	if effects.timeout, effects.node = min(effects.timeout, c.checkStandbyIfDue(now)), c.node.Load(); c.standby != nil {
+		effects.standby = standbyStatus{c.standby, c.standby.isAnswered}
+	}
 	if !c.feedbackAt.IsZero() {
 		effects.timeout = min(effects.timeout, c.feedbackAt.Sub(now))
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
@@ -128,6 +129,10 @@ func (c *Conn) dialIfDue(ctx context.Context) {
 		p.candidateIndex = (p.candidateIndex + 1) % len(c.config.Remote.Candidates)
 		return
 	}
+	if !slices.Contains(c.config.Remote.Candidates, address) {
+		_ = socket.Close() // The transport has moved during the dial.
+		return
+	}
 	c.replaceSocket(ctx, socket)
 }
 
@@ -149,6 +154,25 @@ func (c *Conn) dialCandidate(ctx context.Context, network string, address netip.
 
 // replaceSocket makes the transport send on socket. The caller holds the mutex.
 func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
+	c.adoptSocket(socket, closeWithContext(ctx, socket))
+	go c.reader.readSocket(socket)
+	if !c.path.isMoving {
+		c.requestEarlyKeyframes()
+	}
+	if c.path.isMoving = false; c.standby != nil {
+		c.standby.dialAt = time.Now() // The client may have another address.
+	}
+}
+
+// closeWithContext returns the function that closes socket, which the end of ctx does too.
+func closeWithContext(ctx context.Context, socket net.Conn) context.CancelFunc {
+	ctx, closeSocket := context.WithCancel(ctx)
+	context.AfterFunc(ctx, func() { _ = socket.Close() })
+	return closeSocket
+}
+
+// adoptSocket is replaceSocket for a socket that has a reader.
+func (c *Conn) adoptSocket(socket net.Conn, closeSocket context.CancelFunc) {
 	p, now := &c.path, time.Now()
 	_, p.isTCP = socket.(*icetcp.Conn)
 	p.prefersTCP = p.prefersTCP || p.isTCP && p.isUDPFiltered
@@ -163,17 +187,10 @@ func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
 	p.socketCount++
 	c.session.Estimator.Reset() // The new path may have another delay and capacity.
 	p.checker = transport.NewChecker(c.config.Local, c.config.Remote, p.socketCount)
-	p.socket, p.boundAt, p.checkAt, p.checkTimeout = socket, now, now, checkTimeoutMargin
-	ctx, p.closeSocket = context.WithCancel(ctx)
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	go c.reader.readSocket(socket)
+	p.socket, p.closeSocket, p.boundAt, p.checkAt, p.checkTimeout = socket, closeSocket, now, now, checkTimeoutMargin
 	if p.silence = (silenceDetector{}); c.state == Connected {
 		p.checkTimeout = switchCheckTimeout
 	}
-	if !p.isMoving {
-		c.requestEarlyKeyframes()
-	}
-	p.isMoving = false
 }
 
 // replaceBrokenSocket dials again if socket is still the current one, as when the system has closed it.

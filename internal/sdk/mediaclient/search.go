@@ -3,6 +3,7 @@ package mediaclient
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
@@ -92,14 +93,21 @@ func (p *path) isReplaceableBy(network string) bool {
 // probeCandidate moves the transport to a new socket if the server answers it within timeout, and isBetter then
 // holds under the mutex.
 func (c *Conn) probeCandidate(ctx context.Context, network string, index int, timeout time.Duration, isBetter func() bool) {
-	socket, err := c.dialCandidate(ctx, network, c.config.Remote.Candidates[index])
+	c.mutex.Lock()
+	remote := c.config.Remote
+	c.mutex.Unlock()
+	if index >= len(remote.Candidates) {
+		return // The transport has moved.
+	}
+	socket, err := c.dialCandidate(ctx, network, remote.Candidates[index])
 	if err != nil {
 		return
 	}
-	isAnswered := c.probeSocket(ctx, socket, network, timeout)
+	isAnswered := probeSocket(ctx, socket, transport.NewChecker(c.config.Local, remote, 0), network, timeout)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if !isAnswered || !isBetter() || network == "udp" && c.path.isUDPFiltered && !c.path.isReplaceableBy("tcp") {
+	if !isAnswered || !slices.Equal(remote.Candidates, c.config.Remote.Candidates) || !isBetter() ||
+		network == "udp" && c.path.isUDPFiltered && !c.path.isReplaceableBy("tcp") {
 		_ = socket.Close()
 		return
 	}
@@ -109,12 +117,12 @@ func (c *Conn) probeCandidate(ctx context.Context, network string, index int, ti
 }
 
 // probeSocket reports whether the server answers a check on socket.
-func (c *Conn) probeSocket(ctx context.Context, socket net.Conn, network string, timeout time.Duration) (isAnswered bool) {
+func probeSocket(ctx context.Context, socket net.Conn, prober *transport.Checker, network string, timeout time.Duration) (isAnswered bool) {
 	retryInterval := maxCheckTimeout
 	if network == "tcp" {
 		retryInterval = timeout // A read that times out loses the framing.
 	}
-	prober, buffer := transport.NewChecker(c.config.Local, c.config.Remote, 0), make([]byte, udp.MaxDatagramBytes)
+	buffer := make([]byte, udp.MaxDatagramBytes)
 	for range timeout / retryInterval {
 		request, err := prober.BuildRequest(time.Now())
 		if err != nil || ctx.Err() != nil || socket.SetReadDeadline(time.Now().Add(retryInterval)) != nil {
