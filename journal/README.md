@@ -33,6 +33,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Index grants](decisions/index-grants.md)
 - [Shadow checkpoints](decisions/shadow-checkpoints.md)
 - [What a stream's state is](decisions/stream-state.md)
+- [Moving a browser's transport](decisions/browser-ice.md)
 - [A network switch](decisions/network-switch.md)
 
 ### Placement and overload

@@ -7,16 +7,16 @@ package protocol
 // Welcome.Capabilities it tells that the node prepares such a client's transport for that.
 const CapabilityMovingTransport = "moving_transport"
 
-// CapabilityICEControlled accompanies CapabilityMovingTransport in the hello of a browser, which cannot choose a path itself.
+// CapabilityNomination accompanies CapabilityMovingTransport in the hello of a browser, which cannot choose a path itself.
 // The node's descriptions then lack a=ice-lite, and it nominates the pair to use.
-const CapabilityICEControlled = "ice_controlled"
+const CapabilityNomination = "nomination"
 
 // Continuation is a standby's offer to continue the client's transport to the owner.
 type Continuation struct {
 	TransportID uint64 `json:"transport_id"`
 	// Candidates are the standby's media addresses, as "ip:port". They answer checks with that transport's credentials.
 	Candidates []string `json:"candidates"`
-	// IsChecked tells a client with CapabilityICEControlled that it answers the standby's checks.
+	// IsChecked tells a client with CapabilityNomination that it answers the standby's checks.
 	IsChecked bool `json:"checked,omitzero"`
 }
 

@@ -77,6 +77,9 @@ export class MediaDriver {
   /** Does the periodic work that no event triggers. */
   pollMedia(): void {
     const now = performance.now();
+    for (const { id, peer } of this.#transports.values()) {
+      peer.maintainStandbyPair(now).catch((error: unknown) => this.#failTransport(id, error));
+    }
     if (now >= this.#nextReceiverPollTime) {
       this.#nextReceiverPollTime = now + RECEIVER_POLL_INTERVAL_MS;
       this.#host.handleReceiversChanged();
@@ -126,8 +129,13 @@ export class MediaDriver {
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "restartIce":
         // Firefox gives up the previous path at a restart, and fails sooner than that path may recover.
-        if (isFirefox() && !peer.lacksCandidates()) return;
+        if (isFirefox() && !peer.lacksCandidates() && !(peer.standbyPair.isControlled && peer.isConnected())) return;
         return this.#reportOutput(id, negotiator.resumeNegotiation());
+      case "setStandby":
+        return peer.standbyPair.setStandby(effect.standby);
+      case "moveTransport":
+        if (!effect.isRepeated) peer.standbyPair.promoteStandby();
+        return this.#reportOutput(id, negotiator.resumeNegotiation(false));
       case "closeTransport":
         return this.#closeTransport(id, peer);
     }
@@ -196,7 +204,7 @@ export class MediaDriver {
         this.#host.handleInput({ type: "pathChanged", transportId: id, state });
         this.#routeSources();
       },
-      handleGatheringFailed: () => this.#host.handleInput({ type: "gatheringFailed", transportId: id }),
+      handleRestartNeeded: () => this.#host.handleInput({ type: "restartNeeded", transportId: id }),
       handleMediaArrived: this.#host.handleReceiversChanged,
     });
     this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });

@@ -68,10 +68,10 @@ export class Negotiator {
     });
   }
 
-  /** Repeats the last reply and the outstanding offer for a new connection, and restarts ICE with the next offer. */
-  resumeNegotiation(): Promise<NegotiationOutput> {
+  /** Repeats the last reply and the outstanding offer for a new connection. `restartsIce` applies to the next offer. */
+  resumeNegotiation(restartsIce = true): Promise<NegotiationOutput> {
     return this.#enqueueOperation(async () => {
-      this.#requestedRestartCount++;
+      if (restartsIce) this.#requestedRestartCount++;
       return this.#buildOutput(this.#lastReply, this.#pending?.offer ?? (await this.#createOfferIfNeeded()));
     });
   }

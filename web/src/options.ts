@@ -23,6 +23,11 @@ export interface JoinOptions {
    * journal/decisions/hedged-audio.md has the measurements.
    */
   hedgedAudio?: boolean;
+  /**
+   * Lets the standby continue this transport in Chromium and Firefox, on nodes with `--moving-transport`. A takeover then costs
+   * no keyframe and no audio. It is off by default; journal/decisions/browser-ice.md has the measurements and the reasons.
+   */
+  movingTransport?: boolean;
   /** `relay` sends media only through the cluster's TURN servers. Default: `all`. */
   iceTransportPolicy?: RTCIceTransportPolicy;
   /** How long to try until a node accepts the join. Default: 15,000. */
@@ -45,6 +50,7 @@ export function resolveJoinOptions(options: JoinOptions): ResolvedJoinOptions {
     autoSubscribe = true,
     standby = true,
     hedgedAudio = false,
+    movingTransport = false,
     iceTransportPolicy = "all",
     timeoutMs = DEFAULT_JOIN_TIMEOUT_MS,
   } = options;
@@ -61,7 +67,18 @@ export function resolveJoinOptions(options: JoinOptions): ResolvedJoinOptions {
   }
   if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
     throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
-  return { urls, token: token?.trim(), getToken, tracks, autoSubscribe, standby, hedgedAudio, iceTransportPolicy, timeoutMs };
+  return {
+    urls,
+    token: token?.trim(),
+    getToken,
+    tracks,
+    autoSubscribe,
+    standby,
+    hedgedAudio,
+    movingTransport,
+    iceTransportPolicy,
+    timeoutMs,
+  };
 }
 
 /** Returns the result of `getToken`, or rejects. */

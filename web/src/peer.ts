@@ -2,6 +2,7 @@
 
 import { getCodec, readCodec, restrictCodecs } from "./codecs.js";
 import type { OutgoingTrack } from "./encodings.js";
+import { isFirefox } from "./firefox.js";
 import { GatheringWatchdog, lacksCandidates } from "./gathering-watchdog.js";
 import type { SdpEndpoint } from "./negotiator.js";
 import { configureOpusEncoder, configureStereoDecoder } from "./opus.js";
@@ -9,6 +10,7 @@ import { selectUplinkOrientation } from "./orientation.js";
 import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
 import type { Offer, TrackInfo } from "./protocol.js";
 import { recordOfferedSsrc } from "./reused-receiver.js";
+import { StandbyPair } from "./standby-pair.js";
 import { FULL_RESOLUTION_KBPS, insertStartBitrate, readEstimateKbps } from "./start-bitrate.js";
 import type { PathState } from "./state/io.js";
 import { Uplink } from "./uplink.js";
@@ -22,8 +24,8 @@ type ValuesByMid = Map<string | null | undefined, string | undefined>;
 
 export interface PeerListener {
   handlePathChanged: (state: PathState) => void;
-  /** Called repeatedly while there is neither a path nor a local candidate. */
-  handleGatheringFailed: () => void;
+  /** Called repeatedly while there is neither a path nor a local candidate, or no pair to the standby. */
+  handleRestartNeeded: () => void;
   /** Called when a receiver gets its first packet. */
   handleMediaArrived: () => void;
 }
@@ -31,6 +33,7 @@ export interface PeerListener {
 export class Peer implements SdpEndpoint {
   /** Takes effect with the next remote description. A change overwrites the estimate that the connection has learned. */
   startKbps: number;
+  readonly standbyPair = new StandbyPair(!isFirefox());
   readonly #transportId: number;
   #connection: RTCPeerConnection;
   readonly #listener: PeerListener;
@@ -47,7 +50,7 @@ export class Peer implements SdpEndpoint {
     this.startKbps = startKbps;
     this.#transportId = transportId;
     this.#listener = listener;
-    this.#watchdog = new GatheringWatchdog(listener.handleGatheringFailed);
+    this.#watchdog = new GatheringWatchdog(listener.handleRestartNeeded);
     this.#connection = createConnection(configuration, listener);
   }
 
@@ -195,6 +198,17 @@ export class Peer implements SdpEndpoint {
     }
   }
 
+  /** Carries out what `standbyPair` needs. */
+  async maintainStandbyPair(now: number): Promise<void> {
+    const connection = this.#connection;
+    if (!this.standbyPair.isControlled || !this.isConnected() || connection.signalingState !== "stable") return;
+    const { mid: sdpMid, receiver } = connection.getTransceivers().find(({ receiver }) => receiver.transport) ?? {};
+    const selected = isFirefox() ? undefined : receiver?.transport?.iceTransport.getSelectedCandidatePair();
+    const { addedCandidates = [], needsRestart } = this.standbyPair.pollAction(now, selected?.remote.priority ?? undefined);
+    if (needsRestart) this.#listener.handleRestartNeeded();
+    await Promise.all(addedCandidates.map((candidate) => connection.addIceCandidate({ candidate, sdpMid })));
+  }
+
   /** Takes effect with the next ICE restart. */
   setIceServers(iceServers: RTCIceServer[]): void {
     this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
@@ -207,11 +221,14 @@ export class Peer implements SdpEndpoint {
 
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
   #applyRemoteDescription(type: RTCSdpType, nodeSdp: string): Promise<void> {
-    const sections = nodeSdp.split(SECTION_SEPARATOR).map((section) => {
-      const mid = readMid(section);
-      const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
-      return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.trackKind === "screen_audio");
-    });
+    const sections = this.standbyPair
+      .rewriteDescription(nodeSdp)
+      .split(SECTION_SEPARATOR)
+      .map((section) => {
+        const mid = readMid(section);
+        const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
+        return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.trackKind === "screen_audio");
+      });
     const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
       /^a=msid:\S+ \S+/gm,
       `$&.${this.#transportId}`,

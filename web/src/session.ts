@@ -21,6 +21,7 @@ import { assertGroup } from "./text.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
 import { type RoomEvents, RoomView } from "./room-view.js";
 import { saveMute } from "./saved-mute.js";
+import { followsNominations } from "./standby-pair.js";
 import type { ConnectionState, SessionEffect } from "./state/io.js";
 import type { Roster } from "./state/roster.js";
 import { readIssueTime } from "./token.js";
@@ -275,7 +276,7 @@ export class Session extends Emitter<SessionEvents> {
 
   /** Without `token`, the driver queues the changes until `getToken` has returned one. */
   #startDriver(options: ResolvedJoinOptions, join: Omit<Join, "token">, token?: string): void {
-    const { urls, standby, hedgedAudio, iceTransportPolicy } = options;
+    const { urls, standby, hedgedAudio, movingTransport, iceTransportPolicy } = options;
     this.#join = { ...join, token: "" };
     const driver = new Driver(
       {
@@ -284,6 +285,7 @@ export class Session extends Emitter<SessionEvents> {
         secret: generateRandomId(SECRET_BYTES),
         keepStandby: standby,
         hedgesAudio: standby && hedgedAudio,
+        movesTransport: movingTransport && followsNominations(),
         reportsSpeakers: true,
         reportsQuality: true,
         codecs: listDecodableCodecs(),

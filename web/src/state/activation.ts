@@ -3,6 +3,7 @@
 import { type Activation, compareActivations, type Redirect } from "../protocol.js";
 import { hasReceivedWithin } from "./link.js";
 import type { Client, Link } from "./model.js";
+import { hasLostTransport } from "./move.js";
 import { isAttached, observeEpoch } from "./primary.js";
 import { followRedirect } from "./search.js";
 import { RECONNECTING_TIMEOUT_MS } from "./timers.js";
@@ -38,6 +39,7 @@ export function handleNewOwner(client: Client, owner: Redirect): void {
 export function selectActiveLink(client: Client): void {
   for (const link of client.links.values()) {
     const best = client.activeLink;
+    if (hasLostTransport(link)) continue;
     if (link.activation.epoch === client.epoch && (!best || isPreferred(client, link, best))) client.activeLink = link;
   }
   const sendId = client.activeLink?.transport.id;

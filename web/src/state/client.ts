@@ -30,7 +30,7 @@ import { advanceSearch, failAttempt, recordAnswer } from "./search.js";
 import { reportSpeakers } from "./speakers.js";
 import { publishState } from "./state.js";
 import { MAX_CLOCK_STEP_MS, MEDIA_SILENCE_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
-import { handleGatheringFailed, handleNegotiated, handlePathChanged, recordStableStates } from "./transport.js";
+import { handleRestartNeeded, handleNegotiated, handlePathChanged, recordStableStates } from "./transport.js";
 
 /** Returns a client that starts joining at its first step. */
 export function createClient(config: ClientConfig, now: number): Client {
@@ -131,8 +131,8 @@ function handleInput(client: Client, input: Input): void {
       return handleNegotiated(client, input.transportId, input.output, input.hasQueuedMessage);
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
-    case "gatheringFailed":
-      return handleGatheringFailed(client, input.transportId);
+    case "restartNeeded":
+      return handleRestartNeeded(client, input.transportId);
     case "mediaReceived":
       client.mediaDeadline = client.uptime + MEDIA_SILENCE_TIMEOUT_MS - input.ageMs;
       return;

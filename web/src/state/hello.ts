@@ -4,6 +4,8 @@ import {
   CAPABILITY_AUDIO_COPIES,
   CAPABILITY_LINKS,
   CAPABILITY_MESSAGES,
+  CAPABILITY_MOVING_TRANSPORT,
+  CAPABILITY_NOMINATION,
   CAPABILITY_QUALITY,
   CAPABILITY_SPEAKERS,
   type ErrorInfo,
@@ -56,6 +58,7 @@ function buildHello(client: Client, opened: Attempt): Hello {
       ...(config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : []),
       ...(config.reportsQuality ? [CAPABILITY_QUALITY] : []),
       ...(config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : []),
+      ...(config.movesTransport ? [CAPABILITY_MOVING_TRANSPORT, CAPABILITY_NOMINATION] : []),
     ],
     codecs: config.codecs,
     suspects: search?.suspects,
@@ -134,7 +137,8 @@ function attachLink(client: Client, { generation }: Attempt, welcome: Welcome, i
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const takesAudioCopies = welcome.capabilities?.includes(CAPABILITY_AUDIO_COPIES);
-  const attached = Object.assign(link, { takesAudioCopies, connection, pausedTrackIds: [], usedAt: uptime });
+  const movesTransports = client.config.movesTransport && welcome.capabilities?.includes(CAPABILITY_MOVING_TRANSPORT);
+  const attached = Object.assign(link, { takesAudioCopies, movesTransports, connection, pausedTrackIds: [], usedAt: uptime });
   links.set(node.url, attached);
   restartPreferences(client, attached);
   return attached;

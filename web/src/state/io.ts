@@ -19,6 +19,7 @@ import type {
   TrackInfo,
   Welcome,
 } from "../protocol.js";
+import type { StandbyReport } from "../standby-pair.js";
 import type { Roster } from "./roster.js";
 
 /** `connected` means that signaling works, and media too if there is any to carry. */
@@ -52,8 +53,8 @@ export type Input =
   // `hasQueuedMessage` tells that a `negotiate` effect has no output yet.
   | { type: "negotiated"; transportId: number; output: NegotiationOutput; hasQueuedMessage?: boolean }
   | { type: "pathChanged"; transportId: number; state: PathState }
-  // The transport has neither a path nor a local candidate. This repeats until it has one.
-  | { type: "gatheringFailed"; transportId: number }
+  // The transport has neither a path nor a local candidate, or lacks a pair to the standby. This repeats while that lasts.
+  | { type: "restartNeeded"; transportId: number }
   // The age of the last packet on the transport `sendId`. It is needed while `needsMediaAge` is true.
   | { type: "mediaReceived"; ageMs: number }
   | { type: "abort"; error: ErrorInfo };
@@ -71,6 +72,9 @@ export type MediaEffect =
   | { type: "negotiate"; transportId: number; message: Negotiation }
   | { type: "restartIce"; transportId: number }
   | { type: "continueTransport"; transportId: number; iceServers: RTCIceServer[] }
+  | { type: "setStandby"; transportId: number; standby: StandbyReport }
+  // The standby has continued the transport. The last reply and the outstanding offer must be sent again.
+  | { type: "moveTransport"; transportId: number; isRepeated: boolean }
   | { type: "closeTransport"; transportId: number }
   | { type: "selectTransports"; selection: TransportSelection };
 

@@ -4,6 +4,7 @@ import type { LayerDemand } from "../encodings.js";
 import type {
   Activation,
   Codec,
+  Continuation,
   HistoryQuery,
   Join,
   Layers,
@@ -26,6 +27,8 @@ export interface ClientConfig {
   keepStandby: boolean;
   /** Is `JoinOptions.hedgedAudio`. */
   hedgesAudio?: boolean;
+  /** Lets a standby continue the transport. */
+  movesTransport?: boolean;
   /** Is `Hello.codecs`. */
   codecs?: Codec[];
   /** Asks the replicas for the messages that cause `speakersChanged`. */
@@ -92,7 +95,7 @@ export interface Link {
   readonly node: NodeInfo;
   /** Undefined after it has closed. The transport outlives it, so that a resume needs no handshake. */
   connection?: Connection;
-  readonly transport: Transport;
+  transport: Transport;
   /** The highest one that the replica has announced. Its epoch is 0 if there is none. */
   activation: Activation;
   pausedTrackIds: string[];
@@ -101,6 +104,8 @@ export interface Link {
   usedAt: number;
   /** Its node has `CAPABILITY_AUDIO_COPIES`. Any other one would forward a copy as it does an original. */
   takesAudioCopies?: boolean;
+  /** The client and its node both have `CAPABILITY_MOVING_TRANSPORT`. */
+  movesTransports?: boolean;
 }
 
 /** A WebSocket that has been welcomed. */
@@ -120,6 +125,8 @@ export interface Connection {
   predatesNetworkChange?: boolean;
   /** Closes the connection unless a message arrives before it. */
   replyDeadline?: number;
+  /** That of the last heartbeat. */
+  continuation?: Continuation;
 }
 
 export type OpenLink = Link & { connection: Connection };
@@ -142,6 +149,12 @@ export interface Transport {
   hasQueuedMessage?: boolean;
   /** The replica has answered the tracks with which the transport began. */
   hasUplinks: boolean;
+  /** The session version of the node's newest description. */
+  version?: number;
+  /** The number of the last `Ballot` that the client has granted. */
+  lastVote?: number;
+  /** The JSON of the last `setStandby` with candidates. */
+  standbyKey?: string;
   offeredAt: number;
 }
 

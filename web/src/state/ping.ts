@@ -3,7 +3,8 @@
 import { PASSIVE_INTERVAL_MS, type Ping, PING_INTERVAL_MS } from "../protocol.js";
 import { hasResumePending } from "./attempt.js";
 import { hasCurrentConnection, hasReceivedWithin, isOpen, isReady, sendOnLink } from "./link.js";
-import type { Client, Link } from "./model.js";
+import type { Client, OpenLink } from "./model.js";
+import { describeMovable } from "./move.js";
 import { isMediaFlowing, isOwnerResponsive, isPrimary } from "./primary.js";
 import { needsOwner } from "./search.js";
 import { MIN_HELLO_TIMEOUT_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
@@ -25,9 +26,11 @@ export function sendPings(client: Client): void {
   }
 }
 
-function buildPing(client: Client, link: Link): Omit<Ping, "sequence"> {
+function buildPing(client: Client, link: OpenLink): Omit<Ping, "sequence"> {
   if (!isPrimary(client, link)) {
-    return needsOwner(client) ? { needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) } : {};
+    const movable = describeMovable(client, link);
+    if (!needsOwner(client)) return { movable };
+    return { movable, needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) };
   }
   const { activeLink, links, welcome } = client;
   const target = welcome?.link?.urgent ? links.get(welcome.link.url) : undefined;

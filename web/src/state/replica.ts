@@ -6,6 +6,14 @@ import { closeAttempts, startAttempt } from "./attempt.js";
 import { restartPreferences, sendPreferencesIfDue } from "./layers.js";
 import { closeConnection, closeLink, hasCurrentConnection, hasReceivedWithin, isOpen } from "./link.js";
 import type { Attempt, Client, Connection, OpenLink } from "./model.js";
+import {
+  advanceContinuation,
+  closeLinkWithoutTransport,
+  handleBallot,
+  handleMove,
+  hasLostTransport,
+  recordVersion,
+} from "./move.js";
 import { acceptOwner, handleOwnerMessage, isAttached, isPrimary } from "./primary.js";
 import { followRedirect } from "./search.js";
 import { getExpectedStandbyUrl } from "./standby.js";
@@ -24,11 +32,20 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
   link.connection.replyDeadline = undefined;
   // The replica has lost the room.
   if (isPrimary(client, link) && epoch === 0 && !message.error) client.primary = undefined;
+  if (message.heartbeat) link.connection.continuation = message.heartbeat.continues;
   if (message.welcome && epoch >= client.epoch) {
+    // The owner has reversed the activation of the standby that has its transport.
+    if (hasLostTransport(link)) return closeLink(client, link);
     link.pausedTrackIds = [];
     restartPreferences(client, link);
     acceptOwner(client, link, epoch, message.welcome, 0);
+  } else if (message.move) {
+    handleMove(client, link, message.move);
+  } else if (message.ballot) {
+    handleBallot(client, link, message.ballot);
   } else if (message.negotiation) {
+    if (hasLostTransport(link)) return;
+    recordVersion(link.transport, message.negotiation);
     link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
@@ -59,12 +76,16 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
 export function advanceLinks(client: Client): void {
   for (const link of client.links.values()) {
     if (link.connection && hasTimedOut(client, link.connection)) closeConnection(client, link);
-    if (link === client.ownerLink || link === client.activeLink || link.node.url === getExpectedStandbyUrl(client)) {
+    if (hasLostTransport(link)) {
+      closeLinkWithoutTransport(client, link);
+    } else if (link === client.ownerLink || link === client.activeLink || link.node.url === getExpectedStandbyUrl(client)) {
       link.usedAt = client.uptime;
     } else if (!link.connection || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
       closeLink(client, link);
     }
     if (isOpen(link)) sendPreferencesIfDue(client, link);
+    if (hasLostTransport(link)) continue;
+    if (link.movesTransports) advanceContinuation(client, link);
     if (isOpen(link)) advanceNegotiation(client, link);
   }
 }

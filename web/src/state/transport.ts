@@ -130,8 +130,8 @@ export function handlePathChanged(client: Client, transportId: number, state: Pa
   if (state === "failed") closeLink(client, link);
 }
 
-/** Only an ICE restart gathers candidates again. */
-export function handleGatheringFailed(client: Client, transportId: number): void {
+/** The restart waits for the node's next message, as after `disconnected`. */
+export function handleRestartNeeded(client: Client, transportId: number): void {
   const link = findLinkByTransport(client, transportId);
   if (link) link.transport.disconnectedAt ??= client.uptime;
 }

@@ -8,7 +8,8 @@ import { EmulatedLink } from "./emulated-link.js";
 import { UdpRelay } from "./udp-relay.js";
 
 const NODE_URL_PATTERN = /ws:\/\/127\.0\.0\.1:\d+/g;
-const UDP_CANDIDATE_PORT_PATTERN = /(?<= udp \d+ \S+ )\d+/g;
+/** Matches in a description, and in a standby's `continues`. */
+const UDP_CANDIDATE_PORT_PATTERN = /(?<= udp \d+ \S+ |"candidates":\["[\d.]+:)\d+/g;
 const TCP_CANDIDATE_PATTERN = /a=candidate:\S+ 1 tcp [^\\]*\\r\\n/g;
 
 /**

@@ -227,6 +227,8 @@ var CAPABILITY_AUDIO_COPIES = "audio_copies";
 var CAPABILITY_CODECS = "codecs";
 var CAPABILITY_LINKS = "links";
 var CAPABILITY_MESSAGES = "messages";
+var CAPABILITY_MOVING_TRANSPORT = "moving_transport";
+var CAPABILITY_NOMINATION = "nomination";
 var CAPABILITY_QUALITY = "quality";
 var CAPABILITY_SPEAKERS = "speakers";
 var DEFAULT_RESUME_WINDOW_MS = 3e4;
@@ -451,10 +453,10 @@ var Negotiator = class {
       return { ...this.#buildOutput(ownReply, ownOffer), rejection };
     });
   }
-  /** Repeats the last reply and the outstanding offer for a new connection, and restarts ICE with the next offer. */
-  resumeNegotiation() {
+  /** Repeats the last reply and the outstanding offer for a new connection. `restartsIce` applies to the next offer. */
+  resumeNegotiation(restartsIce = true) {
     return this.#enqueueOperation(async () => {
-      this.#requestedRestartCount++;
+      if (restartsIce) this.#requestedRestartCount++;
       return this.#buildOutput(this.#lastReply, this.#pending?.offer ?? await this.#createOfferIfNeeded());
     });
   }
@@ -612,6 +614,118 @@ function pollStaleMedia(receiver) {
   const hasNewMedia = receiver.getSynchronizationSources().some(({ source }) => source === offeredSsrcs.get(receiver));
   if (isDrained || hasNewMedia) reuseTimes.delete(receiver);
   return reuseTimes.has(receiver);
+}
+
+// src/standby-pair.ts
+var INDEX_BITS = 4;
+var MAX_INDEX = (1 << INDEX_BITS) - 1;
+var MAX_RANK = 65535 >> INDEX_BITS;
+var TYPE_PREFERENCES = { udp: 126, tcp: 90 };
+var FIRST_RESTART_DELAY_MS = 4e3;
+var MAX_RESTART_DELAY_MS = 256e3;
+var CANDIDATE_PATTERN = /^a=candidate:\S+ 1 (udp|tcp) \d+ (\S+) (\d+) .*\r\n/gm;
+var END_PATTERN = /^a=end-of-candidates\r\n/m;
+var StandbyPair = class {
+  /** False for Firefox, which ignores a candidate unless it comes with an ICE restart. */
+  #acceptsLateCandidates;
+  #ufrag;
+  #lastRank = 0;
+  #activeRank = 0;
+  #standby = { candidates: [], isChecked: false };
+  /** The joined candidates of the standby that has `#lastRank`. */
+  #listedKey = "";
+  /** The addresses that have been listed with `#ufrag`. Chromium never replaces the pair of such an address. */
+  #usedAddresses = /* @__PURE__ */ new Set();
+  #unhealthySince;
+  #restartDelayMs = 0;
+  constructor(acceptsLateCandidates) {
+    this.#acceptsLateCandidates = acceptsLateCandidates;
+  }
+  /** True once a description has shown that the node controls ICE. */
+  get isControlled() {
+    return this.#ufrag !== void 0;
+  }
+  setStandby(standby) {
+    if (standby.candidates.join() !== this.#standby.candidates.join()) this.#restartDelayMs = 0;
+    this.#standby = standby;
+  }
+  /** Follows the standby's nomination. */
+  promoteStandby() {
+    this.#activeRank = this.#lastRank;
+    this.#listedKey = "";
+    this.setStandby({ candidates: [], isChecked: false });
+  }
+  /** Returns a node's description with the candidates that the browser is to use. Only new credentials have any. */
+  rewriteDescription(sdp) {
+    const ufrag = /^a=ice-ufrag:(\S+)/m.exec(sdp)?.[1];
+    if (/^a=ice-lite/m.test(sdp) || !END_PATTERN.test(sdp)) return sdp;
+    if (ufrag === this.#ufrag) return sdp.replace(CANDIDATE_PATTERN, "").replace(END_PATTERN, "");
+    this.#ufrag = ufrag;
+    this.#usedAddresses = /* @__PURE__ */ new Set();
+    this.#activeRank = this.#takeRank();
+    this.#listedKey = "";
+    const rankedSdp = sdp.replace(CANDIDATE_PATTERN, (_, protocol, ip, port) => {
+      const index = [...this.#usedAddresses.add(`${ip} ${port}`)].indexOf(`${ip} ${port}`);
+      return `a=${formatCandidate(protocol, `${ip} ${port}`, this.#activeRank, index)}\r
+`;
+    });
+    if (this.#acceptsLateCandidates) return rankedSdp.replace(END_PATTERN, "");
+    const standbyLines = this.#listStandby().map((candidate) => `a=${candidate}\r
+`);
+    return rankedSdp.replace(END_PATTERN, (end) => standbyLines.join("") + end);
+  }
+  /**
+   * Is called regularly while the transport is connected and has no pending offer. `selectedPriority` is that of the
+   * selected remote candidate, if the browser tells it.
+   */
+  pollAction(now, selectedPriority) {
+    const { candidates, isChecked } = this.#standby;
+    const isOnActiveNode = selectedPriority === void 0 || readRank(selectedPriority) === this.#activeRank;
+    const isListed = candidates.length === 0 || candidates.join() === this.#listedKey;
+    const mayAdd = this.#acceptsLateCandidates && !candidates.some((address) => this.#usedAddresses.has(splitAddress(address)));
+    if (!isListed && mayAdd && isOnActiveNode) {
+      this.#unhealthySince = now;
+      return { addedCandidates: this.#listStandby() };
+    }
+    if (isOnActiveNode && isListed && (isChecked || candidates.length === 0)) {
+      this.#unhealthySince = void 0;
+      this.#restartDelayMs = 0;
+      return {};
+    }
+    this.#unhealthySince ??= now;
+    const delayMs = Math.max(this.#restartDelayMs, isListed || mayAdd ? FIRST_RESTART_DELAY_MS : 0);
+    if (now - this.#unhealthySince < delayMs) return {};
+    this.#unhealthySince = now;
+    this.#restartDelayMs = Math.min(Math.max(2 * delayMs, FIRST_RESTART_DELAY_MS), MAX_RESTART_DELAY_MS);
+    return { needsRestart: true };
+  }
+  #takeRank() {
+    return this.#lastRank = Math.min(this.#lastRank + 1, MAX_RANK);
+  }
+  #listStandby() {
+    const { candidates } = this.#standby;
+    if (candidates.length === 0) return [];
+    const rank = this.#takeRank();
+    this.#listedKey = candidates.join();
+    return candidates.map(splitAddress).flatMap((address, index) => {
+      this.#usedAddresses.add(address);
+      return [formatCandidate("udp", address, rank, index), formatCandidate("tcp", address, rank, index)];
+    });
+  }
+};
+function splitAddress(address) {
+  return address.replace(/^\[?(.*?)\]?:(\d+)$/, "$1 $2");
+}
+function formatCandidate(protocol, address, rank, index) {
+  const localPreference = rank << INDEX_BITS | Math.max(MAX_INDEX - index, 0);
+  const priority = TYPE_PREFERENCES[protocol] << 24 | localPreference << 8 | 255;
+  return `candidate:${protocol}${localPreference} 1 ${protocol} ${priority} ${address} typ host${protocol === "tcp" ? " tcptype passive" : ""}`;
+}
+function readRank(priority) {
+  return (priority >> 8 & 65535) >> INDEX_BITS;
+}
+function followsNominations() {
+  return typeof navigator !== "undefined" && /(Chrome|Firefox)\//.test(navigator.userAgent);
 }
 
 // src/start-bitrate.ts
@@ -812,6 +926,7 @@ var SECTION_SEPARATOR = "\nm=";
 var Peer = class {
   /** Takes effect with the next remote description. A change overwrites the estimate that the connection has learned. */
   startKbps;
+  standbyPair = new StandbyPair(!isFirefox());
   #transportId;
   #connection;
   #listener;
@@ -827,7 +942,7 @@ var Peer = class {
     this.startKbps = startKbps;
     this.#transportId = transportId;
     this.#listener = listener;
-    this.#watchdog = new GatheringWatchdog(listener.handleGatheringFailed);
+    this.#watchdog = new GatheringWatchdog(listener.handleRestartNeeded);
     this.#connection = createConnection(configuration, listener);
   }
   get isClosed() {
@@ -954,6 +1069,16 @@ var Peer = class {
       this.#listener.handlePathChanged("disconnected");
     }
   }
+  /** Carries out what `standbyPair` needs. */
+  async maintainStandbyPair(now) {
+    const connection = this.#connection;
+    if (!this.standbyPair.isControlled || !this.isConnected() || connection.signalingState !== "stable") return;
+    const { mid: sdpMid, receiver } = connection.getTransceivers().find(({ receiver: receiver2 }) => receiver2.transport) ?? {};
+    const selected = isFirefox() ? void 0 : receiver?.transport?.iceTransport.getSelectedCandidatePair();
+    const { addedCandidates = [], needsRestart } = this.standbyPair.pollAction(now, selected?.remote.priority ?? void 0);
+    if (needsRestart) this.#listener.handleRestartNeeded();
+    await Promise.all(addedCandidates.map((candidate) => connection.addIceCandidate({ candidate, sdpMid })));
+  }
   /** Takes effect with the next ICE restart. */
   setIceServers(iceServers) {
     this.#connection.setConfiguration({ ...this.#connection.getConfiguration(), iceServers });
@@ -964,7 +1089,7 @@ var Peer = class {
   }
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
   #applyRemoteDescription(type, nodeSdp) {
-    const sections = nodeSdp.split(SECTION_SEPARATOR).map((section) => {
+    const sections = this.standbyPair.rewriteDescription(nodeSdp).split(SECTION_SEPARATOR).map((section) => {
       const mid = readMid(section);
       const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
       return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.trackKind === "screen_audio");
@@ -1138,6 +1263,9 @@ var MediaDriver = class {
   /** Does the periodic work that no event triggers. */
   pollMedia() {
     const now = performance.now();
+    for (const { id, peer } of this.#transports.values()) {
+      peer.maintainStandbyPair(now).catch((error) => this.#failTransport(id, error));
+    }
     if (now >= this.#nextReceiverPollTime) {
       this.#nextReceiverPollTime = now + RECEIVER_POLL_INTERVAL_MS;
       this.#host.handleReceiversChanged();
@@ -1180,8 +1308,13 @@ var MediaDriver = class {
         peer.verifyPath().catch((error) => this.#failTransport(id, error));
         return this.#reportOutput(id, negotiator.resumeNegotiation());
       case "restartIce":
-        if (isFirefox() && !peer.lacksCandidates()) return;
+        if (isFirefox() && !peer.lacksCandidates() && !(peer.standbyPair.isControlled && peer.isConnected())) return;
         return this.#reportOutput(id, negotiator.resumeNegotiation());
+      case "setStandby":
+        return peer.standbyPair.setStandby(effect.standby);
+      case "moveTransport":
+        if (!effect.isRepeated) peer.standbyPair.promoteStandby();
+        return this.#reportOutput(id, negotiator.resumeNegotiation(false));
       case "closeTransport":
         return this.#closeTransport(id, peer);
     }
@@ -1243,7 +1376,7 @@ var MediaDriver = class {
         this.#host.handleInput({ type: "pathChanged", transportId: id, state });
         this.#routeSources();
       },
-      handleGatheringFailed: () => this.#host.handleInput({ type: "gatheringFailed", transportId: id }),
+      handleRestartNeeded: () => this.#host.handleInput({ type: "restartNeeded", transportId: id }),
       handleMediaArrived: this.#host.handleReceiversChanged
     });
     this.#transports.set(id, { id, peer, negotiator: new Negotiator(peer) });
@@ -1503,6 +1636,61 @@ function closeLink(client, link) {
   if (link === client.activeLink) client.activeLink = void 0;
   client.links.delete(link.node.url);
   client.effects.push({ media: { type: "closeTransport", transportId: link.transport.id } });
+}
+
+// src/state/move.ts
+var NO_TRANSPORT_ID = 0;
+function hasLostTransport(link) {
+  return link.transport.id === NO_TRANSPORT_ID;
+}
+function recordVersion(transport, { reply, offer }) {
+  for (const sdp of [reply?.outcome === "answered" ? reply.sdp : "", offer?.sdp ?? ""]) {
+    const version = Number(/^o=\S+ \S+ (\d+)/m.exec(sdp)?.[1]);
+    if (version > (transport.version ?? 0)) transport.version = version;
+  }
+}
+function describeMovable(client, link) {
+  const source = client.ownerLink;
+  if (!link.movesTransports || !source?.movesTransports || source === link || hasLostTransport(source)) return void 0;
+  const { id, version = 0 } = source.transport;
+  return link.activation.epoch < client.epoch ? { transport_id: id, version } : void 0;
+}
+function advanceContinuation(client, { transport }) {
+  const offered = client.links.get(getExpectedStandbyUrl(client) ?? "")?.connection?.continuation;
+  const isOffered = offered?.transport_id === transport.id;
+  const standby = { candidates: isOffered ? offered.candidates : [], isChecked: isOffered && offered.checked === true };
+  const standbyKey = isOffered ? JSON.stringify(standby) : void 0;
+  if (standbyKey === transport.standbyKey) return;
+  transport.standbyKey = standbyKey;
+  client.effects.push({ media: { type: "setStandby", transportId: transport.id, standby } });
+}
+function handleMove(client, link, move) {
+  const source = findLinkByTransport(client, move.transport_id);
+  if (!source || hasLostTransport(source) || source.transport.version !== move.version) {
+    if (source && source !== link) closeLink(client, source);
+    return closeLink(client, link);
+  }
+  const { transport } = source;
+  if (source !== link) {
+    client.effects.push({ media: { type: "closeTransport", transportId: link.transport.id } });
+    Object.assign(link, { transport, layers: source.layers, pausedTrackIds: source.pausedTrackIds });
+    source.transport = { ...transport, id: NO_TRANSPORT_ID, isReady: false, hasPendingOffer: false, standbyKey: void 0 };
+    client.activeLink = link;
+  }
+  Object.assign(transport, { offeredAt: client.uptime, disconnectedAt: void 0, standbyKey: void 0 });
+  sendOnLink(client, link, { moved: move });
+  client.effects.push({ media: { type: "moveTransport", transportId: transport.id, isRepeated: source === link } });
+}
+function closeLinkWithoutTransport(client, link) {
+  const hasMediaLink = findLink(client, (other) => other === client.activeLink && isOpen(other)) !== void 0;
+  if (link !== client.ownerLink || !link.connection || !hasMediaLink) closeLink(client, link);
+}
+function handleBallot(client, link, ballot) {
+  const { transport } = link;
+  const { lastVote = 0 } = transport;
+  if (transport.id !== ballot.transport_id || ballot.number !== lastVote && ballot.number >>> 1 <= lastVote >>> 1) return;
+  transport.lastVote = ballot.number;
+  sendOnLink(client, link, { vote: ballot });
 }
 
 // src/state/attempt.ts
@@ -2206,6 +2394,7 @@ function handleNewOwner(client, owner) {
 function selectActiveLink(client) {
   for (const link of client.links.values()) {
     const best = client.activeLink;
+    if (hasLostTransport(link)) continue;
     if (link.activation.epoch === client.epoch && (!best || isPreferred(client, link, best))) client.activeLink = link;
   }
   const sendId = client.activeLink?.transport.id;
@@ -2318,7 +2507,7 @@ function handlePathChanged(client, transportId, state) {
   link.transport.isSilent = state === "disconnected";
   if (state === "failed") closeLink(client, link);
 }
-function handleGatheringFailed(client, transportId) {
+function handleRestartNeeded(client, transportId) {
   const link = findLinkByTransport(client, transportId);
   if (link) link.transport.disconnectedAt ??= client.uptime;
 }
@@ -2407,7 +2596,8 @@ function buildHello(client, opened) {
       CAPABILITY_MESSAGES,
       ...config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : [],
       ...config.reportsQuality ? [CAPABILITY_QUALITY] : [],
-      ...config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : []
+      ...config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : [],
+      ...config.movesTransport ? [CAPABILITY_MOVING_TRANSPORT, CAPABILITY_NOMINATION] : []
     ],
     codecs: config.codecs,
     suspects: search?.suspects,
@@ -2474,7 +2664,8 @@ function attachLink(client, { generation }, welcome, iceServers) {
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const takesAudioCopies = welcome.capabilities?.includes(CAPABILITY_AUDIO_COPIES);
-  const attached = Object.assign(link, { takesAudioCopies, connection, pausedTrackIds: [], usedAt: uptime });
+  const movesTransports = client.config.movesTransport && welcome.capabilities?.includes(CAPABILITY_MOVING_TRANSPORT);
+  const attached = Object.assign(link, { takesAudioCopies, movesTransports, connection, pausedTrackIds: [], usedAt: uptime });
   links.set(node.url, attached);
   restartPreferences(client, attached);
   return attached;
@@ -2496,7 +2687,9 @@ function sendPings(client) {
 }
 function buildPing(client, link) {
   if (!isPrimary(client, link)) {
-    return needsOwner(client) ? { needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) } : {};
+    const movable = describeMovable(client, link);
+    if (!needsOwner(client)) return { movable };
+    return { movable, needs_owner: true, owner_silent: !isOwnerResponsive(client) && !isMediaFlowing(client) };
   }
   const { activeLink, links, welcome } = client;
   const target = welcome?.link?.urgent ? links.get(welcome.link.url) : void 0;
@@ -2541,11 +2734,19 @@ function handleLinkMessage(client, link, message) {
   link.connection.receivedAt = client.uptime;
   link.connection.replyDeadline = void 0;
   if (isPrimary(client, link) && epoch === 0 && !message.error) client.primary = void 0;
+  if (message.heartbeat) link.connection.continuation = message.heartbeat.continues;
   if (message.welcome && epoch >= client.epoch) {
+    if (hasLostTransport(link)) return closeLink(client, link);
     link.pausedTrackIds = [];
     restartPreferences(client, link);
     acceptOwner(client, link, epoch, message.welcome, 0);
+  } else if (message.move) {
+    handleMove(client, link, message.move);
+  } else if (message.ballot) {
+    handleBallot(client, link, message.ballot);
   } else if (message.negotiation) {
+    if (hasLostTransport(link)) return;
+    recordVersion(link.transport, message.negotiation);
     link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
@@ -2574,12 +2775,16 @@ function handleLinkMessage(client, link, message) {
 function advanceLinks(client) {
   for (const link of client.links.values()) {
     if (link.connection && hasTimedOut(client, link.connection)) closeConnection(client, link);
-    if (link === client.ownerLink || link === client.activeLink || link.node.url === getExpectedStandbyUrl(client)) {
+    if (hasLostTransport(link)) {
+      closeLinkWithoutTransport(client, link);
+    } else if (link === client.ownerLink || link === client.activeLink || link.node.url === getExpectedStandbyUrl(client)) {
       link.usedAt = client.uptime;
     } else if (!link.connection || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
       closeLink(client, link);
     }
     if (isOpen(link)) sendPreferencesIfDue(client, link);
+    if (hasLostTransport(link)) continue;
+    if (link.movesTransports) advanceContinuation(client, link);
     if (isOpen(link)) advanceNegotiation(client, link);
   }
 }
@@ -2749,8 +2954,8 @@ function handleInput(client, input) {
       return handleNegotiated(client, input.transportId, input.output, input.hasQueuedMessage);
     case "pathChanged":
       return handlePathChanged(client, input.transportId, input.state);
-    case "gatheringFailed":
-      return handleGatheringFailed(client, input.transportId);
+    case "restartNeeded":
+      return handleRestartNeeded(client, input.transportId);
     case "mediaReceived":
       client.mediaDeadline = client.uptime + MEDIA_SILENCE_TIMEOUT_MS - input.ageMs;
       return;
@@ -3017,6 +3222,7 @@ function resolveJoinOptions(options) {
     autoSubscribe = true,
     standby = true,
     hedgedAudio = false,
+    movingTransport = false,
     iceTransportPolicy = "all",
     timeoutMs = DEFAULT_JOIN_TIMEOUT_MS
   } = options;
@@ -3033,7 +3239,18 @@ function resolveJoinOptions(options) {
   }
   if (!(timeoutMs > 0 && timeoutMs <= MAX_TIMEOUT_MS))
     throw new TypeError(`timeoutMs is ${timeoutMs}, expected 1 to ${MAX_TIMEOUT_MS}`);
-  return { urls, token: token?.trim(), getToken, tracks, autoSubscribe, standby, hedgedAudio, iceTransportPolicy, timeoutMs };
+  return {
+    urls,
+    token: token?.trim(),
+    getToken,
+    tracks,
+    autoSubscribe,
+    standby,
+    hedgedAudio,
+    movingTransport,
+    iceTransportPolicy,
+    timeoutMs
+  };
 }
 async function fetchToken({ getToken }) {
   const token = await getToken?.();
@@ -3952,7 +4169,7 @@ var Session = class extends Emitter {
   }
   /** Without `token`, the driver queues the changes until `getToken` has returned one. */
   #startDriver(options, join, token) {
-    const { urls, standby, hedgedAudio, iceTransportPolicy } = options;
+    const { urls, standby, hedgedAudio, movingTransport, iceTransportPolicy } = options;
     this.#join = { ...join, token: "" };
     const driver = new Driver(
       {
@@ -3961,6 +4178,7 @@ var Session = class extends Emitter {
         secret: generateRandomId(SECRET_BYTES),
         keepStandby: standby,
         hedgesAudio: standby && hedgedAudio,
+        movesTransport: movingTransport && followsNominations(),
         reportsSpeakers: true,
         reportsQuality: true,
         codecs: listDecodableCodecs(),
