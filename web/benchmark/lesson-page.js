@@ -11,6 +11,22 @@ const WORDS = "the derivative of a product is the sum of two terms in which one 
 /** By the publisher's identity and the kind, such as "tutor video". */
 const players = new Map();
 let camera;
+/** Returns the statistics of each connection of the page. Those of a closed one are its last. */
+const statisticsReaders = [];
+
+globalThis.RTCPeerConnection = class extends RTCPeerConnection {
+  #lastReport;
+
+  constructor(configuration) {
+    super(configuration);
+    statisticsReaders.push(() => this.#lastReport ?? this.getStats());
+  }
+
+  close() {
+    this.#lastReport ??= this.getStats();
+    super.close();
+  }
+};
 
 function playTrack(track, sizes) {
   const name = `${track.participant.identity} ${track.kind}`;
@@ -90,4 +106,16 @@ export async function describePlayers() {
     return [name, { frames, stats }];
   };
   return Object.fromEntries(await Promise.all([...players].map(describePlayer)));
+}
+
+/** Returns totals over all connections that the page has had. `time` is that of the newest report. */
+export async function sumStatistics() {
+  const streams = (await Promise.all(statisticsReaders.map((read) => read()))).flatMap((report) => [...report.values()]);
+  const sumField = (type, kind, field) =>
+    streams.reduce((sum, stream) => sum + (stream.type === type && stream.kind === kind ? (stream[field] ?? 0) : 0), 0);
+  return {
+    time: Math.max(...streams.map(({ timestamp }) => timestamp)),
+    keyframeCount: sumField("outbound-rtp", "video", "keyFramesEncoded"),
+    audioPacketCount: sumField("inbound-rtp", "audio", "packetsReceived") - sumField("inbound-rtp", "audio", "packetsDiscarded"),
+  };
 }

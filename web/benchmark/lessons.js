@@ -9,48 +9,13 @@ import { parseArgs } from "node:util";
 
 import { Fixture } from "../test/support/fixture.js";
 import { writeClip } from "./clip.js";
+import { CLASS_SIZES, joinClassmates, joinMember, PAIR_SIZES, TILE } from "./members.js";
 import { LiveKitPlatform, readCpuTimeMs, RsfuPlatform } from "./platforms.js";
 import { computeAudioLossPercent, getMedian, measureRestore, summarizeFrames } from "./playback.js";
 
 const WARM_UP_MS = 15_000;
 const IDLE_MS = 5000;
 const SWITCH_PHASE_MS = 20_000;
-/** Covers the restore, and the second gap that a wrong bandwidth estimate would cause. */
-const FAULT_PHASE_MS = 5000;
-
-const CAMERAS = {
-  tutor: { width: 1280, height: 720 },
-  student: { width: 640, height: 360 },
-  classmate: { width: 320, height: 180, frameRate: 15 },
-};
-const TILE = [160, 90];
-const PAIR_SIZES = { default: [1280, 720] };
-const CLASS_SIZES = { "tutor screen": [960, 540], "tutor video": [640, 360], default: TILE };
-
-async function openLessonPage(platform) {
-  const page = await platform.fixture.openPage(platform.fixture.site.url);
-  await Promise.all([page.setViewport({ width: 1700, height: 1100 }), platform.preparePage(page)]);
-  return page.evaluateHandle(() => import("/benchmark/lesson-page.js"));
-}
-
-/** Joins in a page of its own, behind a link with `conditions`. */
-async function joinMember(platform, identity, conditions, overrides) {
-  const [{ relay, options }, module] = [await platform.admitMember(identity, true), await openLessonPage(platform)];
-  relay.link.setConditions(conditions);
-  const member = { kinds: ["audio", "video"], camera: CAMERAS[identity] ?? CAMERAS.student, ...options, ...overrides };
-  await module.evaluate((module, member) => module.joinLesson(member), member);
-  return { platform, relay, describePlayers: () => module.evaluate((module) => module.describePlayers()) };
-}
-
-/** To fit one machine, the classmates share a page, subscribe to nothing, and have no microphone, standby or emulated link. */
-async function joinClassmates(platform, count) {
-  const module = await openLessonPage(platform);
-  for (let index = 0; index < count; index++) {
-    const { options } = await platform.admitMember(`classmate-${index}`, false);
-    const member = { ...options, kinds: ["video"], camera: CAMERAS.classmate, standby: false };
-    await module.evaluate((module, member) => module.joinLesson(member), member);
-  }
-}
 
 /** Returns a function that gives the CPU time of each role since this call, in percent of one core. */
 async function startCpuMeter(platform) {
@@ -71,7 +36,7 @@ async function joinPair(platform, studentConditions) {
 
 async function joinLargeClass(platform, studentConditions) {
   await joinMember(platform, "tutor", { rttMs: 40 }, { kinds: ["audio", "video", "screen"] });
-  await joinClassmates(platform, Number(options.classmates));
+  await joinClassmates(platform, Number(options.classmates), { standby: false });
   return joinMember(platform, "student", studentConditions, { kinds: [], sizes: CLASS_SIZES });
 }
 
@@ -146,16 +111,6 @@ async function measureSwitch(platform, changesAddress) {
   return { before, slow, after, fullQualityAfterMs: after.getRestoreMs(before.tutor.medianHeight) };
 }
 
-async function measureFault(platform, action) {
-  const student = await joinPair(platform, { kbps: 20_000, rttMs: 80 });
-  await sleep(WARM_UP_MS);
-  const { tutor: before } = await measurePhase(student, FAULT_PHASE_MS);
-  const { owner } = await platform.fixture.cluster.getRoom(platform.fixture.room);
-  const phase = await measurePhase(student, FAULT_PHASE_MS, () => platform.fixture.cluster.runNodeAction(owner, action));
-  if (action !== "restart") await platform.fixture.cluster.runNodeAction(owner, action === "pause" ? "resume" : "restart");
-  return { before, after: phase.tutor, fullQualityAfterMs: phase.getRestoreMs(before.medianHeight) };
-}
-
 const COMMON_CASES = {
   "pair-weak": async (platform) => measureSteadyState(await joinPair(platform, { kbps: 1000, rttMs: 40 })),
   "class-tiles": async (platform) => measureSteadyState(await joinSmallClass(platform, ["audio", "video"], { default: TILE })),
@@ -166,12 +121,9 @@ const COMMON_CASES = {
   "class-throttle": (platform) => measureSwitch(platform, false),
 };
 
-/** These need rsfu's relay or its cluster. */
+/** These need rsfu's relay. */
 const RSFU_CASES = {
   "class-switch": (platform) => measureSwitch(platform, true),
-  "pair-crash": (platform) => measureFault(platform, "kill"),
-  "pair-pause": (platform) => measureFault(platform, "pause"),
-  "pair-restart": (platform) => measureFault(platform, "restart"),
 };
 
 const CASES = { ...COMMON_CASES, ...RSFU_CASES };

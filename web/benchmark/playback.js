@@ -2,6 +2,7 @@
 
 /** A longer gap between two frames counts as time without a picture. */
 const MAX_FRAME_GAP_MS = 1000;
+const MIN_FRAME_INTERVAL_MS = 1000 / 30;
 
 export function getMedian(values) {
   return values.toSorted((first, second) => first - second)[values.length >> 1];
@@ -41,4 +42,15 @@ export function computeAudioLossPercent(startPlayers, endPlayers) {
       .filter((name) => name.endsWith(" audio"))
       .reduce((sum, name) => sum + (endPlayers[name].stats?.[field] ?? 0) - (startPlayers[name]?.stats?.[field] ?? 0), 0);
   return Number(((100 * sumField("packetsLost")) / (sumField("packetsLost") + sumField("packetsReceived"))).toFixed(2));
+}
+
+/** Returns the longest time between two frames. Each frame whose callback a busy page has missed shortens it by one interval. */
+export function measureLongestGap(allFrames, startTime, endTime) {
+  const firstIndex = allFrames.findLastIndex(({ time }) => time <= startTime);
+  const frames = allFrames.slice(Math.max(firstIndex, 0)).filter(({ time }) => time <= endTime);
+  const gapsMs = frames.slice(1).map(({ time, presentedFrames }, index) => {
+    const missedCount = Math.max(presentedFrames - frames[index].presentedFrames - 1, 0);
+    return time - frames[index].time - missedCount * MIN_FRAME_INTERVAL_MS;
+  });
+  return Math.round(Math.max(...gapsMs, endTime - (frames.at(-1)?.time ?? startTime)));
 }
