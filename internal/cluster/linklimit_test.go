@@ -34,3 +34,19 @@ func TestFeedCarriesEachChangeOfTheLinkLimits(t *testing.T) {
 		require.Equal(t, limits, follows[index].LinkLimits)
 	}
 }
+
+func TestFeedCarriesTheSpeakerOrderOnlyWhenItChanges(t *testing.T) {
+	owner, standby := newFixture(t, peerA), newFixture(t, peerA)
+	ownedID, fedID := owner.createRooms(1)[0], standby.becomeStandby(roomName, peerA)
+	owner.commitBatch(ownedID, 1)
+	report := replica.Report{IsOwner: true, SpeakerOrder: []string{"bob", "alice"}}
+	owner.sendReport(ownedID, report)
+	standby.deliverFeed(peerA, fedID, 1, owner.getLastFeed().Feed.Rooms[0].Follow)
+	follows := filterRoomInputs[replica.Follow](standby)
+	require.Equal(t, report.SpeakerOrder, follows[len(follows)-1].SpeakerOrder)
+
+	owner.commitBatch(ownedID, 2)
+	follow := owner.getLastFeed().Feed.Rooms[0].Follow
+	require.Len(t, follow.Batches, 1)
+	require.Empty(t, follow.SpeakerOrder)
+}

@@ -65,17 +65,25 @@ func (g textGenerator) addLargestSession(t *testing.T, builder *BatchBuilder, ki
 	if !kind.IsHidden() {
 		require.Nil(t, commandChange(builder, protocol.AttributeChange{Participants: byIdentity{claims.Identity: attributes}}))
 	}
+	g.addLongestRejections(t, builder, hash, claims.Grants.Attributes.Others[0])
+}
+
+func (g textGenerator) addLongestRejections(t *testing.T, builder *BatchBuilder, hash SecretHash, grantedKey string) {
 	for range protocol.MaxPendingRequests {
-		change := protocol.AttributeChange{Participants: byIdentity{g.drawText(protocol.MaxNameBytes): {claims.Grants.Attributes.Others[0]: "x"}}}
+		change := protocol.AttributeChange{Participants: byIdentity{g.drawText(protocol.MaxNameBytes): {grantedKey: "x"}}}
 		require.Equal(t, protocol.CodeParticipantNotFound, requestChange(builder, hash, change).Code)
 	}
 }
 
-func (g textGenerator) buildLargestState(t *testing.T) State {
-	builder := State{Roster: roster.Roster{Sequence: 1 << 40}, IsFinalized: true}.BeginBatch(1<<40, startTime)
+func (g textGenerator) addLargestClass(t *testing.T, builder *BatchBuilder) {
 	for range protocol.MaxBaseParticipants {
 		g.addLargestSession(t, builder, "")
 	}
+}
+
+func (g textGenerator) buildLargestState(t *testing.T, addParticipants func(*testing.T, *BatchBuilder)) State {
+	builder := State{Roster: roster.Roster{Sequence: 1 << 40}, IsFinalized: true}.BeginBatch(1<<40, startTime)
+	addParticipants(t, builder)
 	for range protocol.MaxHiddenParticipants {
 		g.addLargestSession(t, builder, protocol.ParticipantHidden)
 	}
@@ -117,9 +125,14 @@ func (g textGenerator) buildLargestState(t *testing.T) State {
 }
 
 func TestLargestFinalizedSnapshotFitsTheStoreRequestLimit(t *testing.T) {
+	g := textGenerator{rand.New(rand.NewPCG(1, 2))}
+	t.Run("class", func(t *testing.T) { requireSnapshotFits(t, g.buildLargestState(t, g.addLargestClass)) })
+	t.Run("lecture", func(t *testing.T) { requireSnapshotFits(t, g.buildLargestState(t, g.addLargestLecture)) })
+}
+
+func requireSnapshotFits(t *testing.T, state State) {
 	// These parts are not in the state below: the granted topics of restrictions, the newest messages and the spans.
 	const omittedBytes = maxGrantedTopicBytes + 19<<10 + 30<<10
-	state := textGenerator{rand.New(rand.NewPCG(1, 2))}.buildLargestState(t)
 	require.Len(t, state.restrictions, maxKnownIdentities)
 	require.Len(t, state.receipts, maxReceipts)
 	require.Len(t, state.messageReceipts, maxReceipts)

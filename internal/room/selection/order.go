@@ -1,10 +1,6 @@
 package selection
 
-import (
-	"slices"
-
-	"github.com/wovenleaf/rsfu/protocol"
-)
+import "slices"
 
 const (
 	// displacementMargin is how much louder than another speaker one must be in order to pass it, in dB.
@@ -60,11 +56,11 @@ func (o Order) AdvanceSpeakers(ranked []string, speakers Speakers) Order {
 	return append(speaking, silent...)
 }
 
-// AdvanceUnmuted returns o with identity behind the speakers, and within every selection of audio. It is thus heard
-// before its speech is detected. ranked is as for AdvanceSpeakers.
+// AdvanceUnmuted returns o with identity ahead of the silent ones, so that it is heard before its speech
+// is detected. ranked is as for AdvanceSpeakers.
 func (o Order) AdvanceUnmuted(ranked []string, speakers Speakers, identity string) Order {
 	o = o.AdvanceSpeakers(ranked, speakers)
-	index := min(max(len(speakers), protectedCount), protocol.MaxSelectedAudio-1, len(o))
+	index := min(max(len(speakers), protectedCount), len(o))
 	if slices.Contains(o[:index], identity) {
 		return o
 	}
