@@ -53,7 +53,8 @@ type Config struct {
 	// change it. OnPacket receives nothing of it, even while it is subscribed.
 	OnUndecodableTrack func(protocol.Track)
 	// OnPausedChange receives the subscribed tracks that the server does not send, because the link
-	// or the server lacks the capacity. They continue by themselves, a video at a keyframe.
+	// or the server lacks the capacity, or because they are outside the client's selection in a large room.
+	// They continue by themselves, a video at a keyframe.
 	OnPausedChange func(trackIDs []string)
 	// OnSpeakersChange receives the sorted identities of those who speak, which may include the session's own.
 	// They must not be modified.

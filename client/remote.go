@@ -178,12 +178,16 @@ func (r *remoteTracks) acceptsLink(trackID string, isOwner bool) bool {
 func (r *remoteTracks) recordMutes(current roster.Roster) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for trackID, track := range r.tracks {
-		published, identity, found := current.FindTrack(trackID)
-		if found {
-			track.metadata.identity, track.metadata.kind = identity, published.Kind
+	for _, track := range r.tracks {
+		track.isMuted = false
+	}
+	for publisher := range current.ParticipantsOfKind("") {
+		for _, published := range publisher.Tracks {
+			if track := r.tracks[published.ID]; track != nil {
+				track.metadata.identity, track.metadata.kind = publisher.Identity, published.Kind
+				track.isMuted, track.hasMuteGap = published.Muted, track.hasMuteGap || published.Muted
+			}
 		}
-		track.isMuted, track.hasMuteGap = published.Muted, track.hasMuteGap || published.Muted
 	}
 }
 

@@ -36,8 +36,8 @@ function attachTrack(track: RemoteTrack): void {
   const isAudio = track.kind === "audio" || track.kind === "screen_audio";
   if (isAudio) tile?.element.append(Object.assign(track.attach(), { id: `audio-${track.id}` }));
   else track.attach(tile?.video);
-  // A weak link carries the screen first, and then the tutor.
-  if (!isAudio) track.priority = track.kind === "screen" ? 2 : Number(track.participant.attributes.role === "tutor");
+  // A weak link carries the screen first, and then the tutor. A large room always plays the tutor's microphone.
+  track.priority = track.kind === "screen" ? 2 : Number(track.participant.attributes.role === "tutor");
 }
 
 function renderParticipant(participant: RemoteParticipant): void {
@@ -50,7 +50,7 @@ function renderParticipant(participant: RemoteParticipant): void {
 
 function chooseBadge(participant: RemoteParticipant, tracks: RemoteTrack[]): string {
   if (participant.presence === "reconnecting") return "reconnecting";
-  if (tracks.some((track) => track.kind === "video" && track.paused)) return "video paused: low bandwidth";
+  if (tracks.some((track) => track.kind === "video" && track.paused)) return "video paused";
   return tracks.some((track) => track.kind === "audio" && !track.muted) ? "" : "muted";
 }
 

@@ -1,6 +1,13 @@
 /** Derives the preferences that a node needs from how the application shows each video. It is pure. */
 
-import { MAX_PREFERENCES, type Preferences, type TrackKind, type VideoPreference } from "./protocol.js";
+import {
+  getMediaKind,
+  MAX_PREFERENCES,
+  MAX_SMALL_ROOM_SIZE,
+  type Preferences,
+  type TrackKind,
+  type VideoPreference,
+} from "./protocol.js";
 
 /** A layer may be enlarged by this factor before the next one, with three times the bitrate, is requested. */
 const MAX_ENLARGEMENT = 1.2;
@@ -14,6 +21,8 @@ const MAX_HEIGHT = 4320;
  */
 const MAX_SCREEN_THUMBNAIL_HEIGHT = 270;
 
+type Entry = [trackId: string, preference: VideoPreference];
+
 export interface ShownVideo {
   readonly id: string;
   readonly kind: TrackKind;
@@ -22,10 +31,32 @@ export interface ShownVideo {
   measureHeight(): number;
 }
 
-export function buildPreferences(videos: Iterable<ShownVideo>): Preferences {
-  const entries = [...videos].map((video) => [video.id, buildPreference(video)] as const);
-  const nonDefaultEntries = entries.filter(([, preference]) => Object.keys(preference).length > 0);
-  return { tracks: Object.fromEntries(nonDefaultEntries.slice(0, MAX_PREFERENCES)) };
+/** Of an audio track, only the priority counts. */
+export function buildPreferences(tracks: Iterable<ShownVideo>): Preferences {
+  const [videoEntries, audioEntries]: [Entry[], Entry[]] = [[], []];
+  for (const track of tracks) {
+    if (getMediaKind(track.kind) === "video") videoEntries.push([track.id, buildPreference(track)]);
+    else if (track.priority > 0) audioEntries.push([track.id, { priority: track.priority }]);
+  }
+  const defaultJson = videoEntries.length > MAX_SMALL_ROOM_SIZE ? findMostCommonJson(videoEntries) : "{}";
+  const entries = [...audioEntries, ...videoEntries.filter(([, preference]) => JSON.stringify(preference) !== defaultJson)];
+  return {
+    ...(defaultJson !== "{}" && { default: JSON.parse(defaultJson) as VideoPreference }),
+    tracks: Object.fromEntries(entries.slice(0, MAX_PREFERENCES)),
+  };
+}
+
+/** With this as the default, a large room's preferences stay short, and most new videos do not change them. */
+function findMostCommonJson(entries: readonly Entry[]): string {
+  const counts = new Map<string, number>();
+  let mostCommon = "{}";
+  for (const [, preference] of entries) {
+    const json = JSON.stringify(preference);
+    const count = (counts.get(json) ?? 0) + 1;
+    counts.set(json, count);
+    if (count > (counts.get(mostCommon) ?? 0)) mostCommon = json;
+  }
+  return mostCommon;
 }
 
 function buildPreference(video: ShownVideo): VideoPreference {

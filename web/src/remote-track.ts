@@ -27,11 +27,17 @@ export interface RemoteTrack {
   readonly participant: RemoteParticipant;
   readonly muted: boolean;
   readonly subscribed: boolean;
-  /** The node withholds this track because the client's link or the node lacks the capacity. It resumes by itself. */
+  /**
+   * The node withholds this track because the client's link or the node lacks the capacity, or because a large room has
+   * more tracks than one client receives. It resumes by itself.
+   */
   readonly paused: boolean;
   /** False if this browser lacks the track's codec, and its publisher cannot change that. The track then has no media. */
   readonly decodable: boolean;
-  /** 0 to 255, initially 0. A limited link serves videos by priority, then screens, then the cameras of those who speak. */
+  /**
+   * 0 to 255, initially 0. A limited link serves videos by priority, then screens, then the cameras of those who speak.
+   * A large room selects both audio and video in that order.
+   */
   priority: number;
   /**
    * The media for Web Audio or a recorder, or undefined while none is received. Every move to another link replaces it,

@@ -11,6 +11,7 @@ import {
   type Preferences,
   type Presence,
   type RoomEvent,
+  type Selection,
   type TrackInfo,
 } from "./protocol.js";
 import { type RemoteParticipant, type RemoteTrack, RemoteTrackHandle } from "./remote-track.js";
@@ -65,6 +66,7 @@ export class RoomView {
   #localIdentity = "";
   /** May name a track before its event, which can arrive later on another link. */
   #pausedTrackIds: readonly string[] = [];
+  #selection: Selection = {};
   /** Any listener may close the view, so this is checked after every event that precedes an addition. */
   #isClosed = false;
 
@@ -125,12 +127,11 @@ export class RoomView {
     return outcome.finally(() => this.#addPendingUnsubscribes(track, -1));
   }
 
-  setPausedTracks(trackIds: readonly string[]): void {
+  setPausedTracks(trackIds: readonly string[], selection: Selection = {}): void {
     this.#pausedTrackIds = trackIds;
+    this.#selection = selection;
     for (const track of this.tracks.values()) {
-      if (track.paused === trackIds.includes(track.id)) continue;
-      track.paused = !track.paused;
-      this.#emit("trackUpdated", track);
+      if (this.#updatePause(track)) this.#emit("trackUpdated", track);
     }
   }
 
@@ -152,12 +153,21 @@ export class RoomView {
     this.#isPreferenceUpdateQueued = true;
     queueMicrotask(() => {
       this.#isPreferenceUpdateQueued = false;
-      const preferences = buildPreferences([...this.tracks.values()].filter(({ kind }) => getMediaKind(kind) === "video"));
+      const preferences = buildPreferences(this.tracks.values());
       const json = JSON.stringify(preferences);
       if (json !== this.#preferencesJson && !this.#isClosed) this.#setPreferences(preferences);
       this.#preferencesJson = json;
     });
   };
+
+  /** Reports whether `paused` has changed. */
+  #updatePause(track: RemoteTrackHandle): boolean {
+    const selectedIds = this.#selection[getMediaKind(track.kind)];
+    const isPlayable = track.hasSubscription && track.participant.receivable && !track.muted;
+    const wasPaused = track.paused;
+    track.paused = this.#pausedTrackIds.includes(track.id) || (isPlayable && selectedIds?.includes(track.id) === false);
+    return track.paused !== wasPaused;
+  }
 
   #addPendingUnsubscribes(track: RemoteTrackHandle, count: number): void {
     const wasSubscribed = track.subscribed;
@@ -192,7 +202,7 @@ export class RoomView {
     });
     const changedTracks = changedParticipants
       .flatMap(({ tracks }) => [...tracks.values()])
-      .filter((track) => this.#routeReceiver(track));
+      .filter((track) => [this.#updatePause(track), this.#routeReceiver(track)].includes(true));
     this.#reconcileRoom(roster);
     for (const participant of changedParticipants) if (!this.#isClosed) this.#emit("participantUpdated", participant);
     for (const track of changedTracks) if (!this.#isClosed) this.#emit("trackUpdated", track);
@@ -248,7 +258,10 @@ export class RoomView {
       muted,
       hasSubscription,
     });
-    if (!existing) Object.assign(track, { paused: this.#pausedTrackIds.includes(id), decodable: isDecodable(info) });
+    if (!existing) track.decodable = isDecodable(info);
+    // The default preference may not be that of this video.
+    if (!existing && getMediaKind(kind) === "video") this.#queuePreferenceUpdate();
+    this.#updatePause(track);
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
     this.#routeReceiver(track);

@@ -395,7 +395,7 @@ export class Session extends Emitter<SessionEvents> {
       case "completed":
         return this.#calls.completeCall(effect.outcome);
       case "paused":
-        return this.#room.setPausedTracks(effect.trackIds);
+        return this.#room.setPausedTracks(effect.trackIds, effect.selection);
       case "qualityReceived":
         return this.#quality.setDegraded(effect.degraded);
       case "speakersChanged":

@@ -1,6 +1,6 @@
 /** Decides which replica the publishers send to. */
 
-import { type Activation, compareActivations, type Redirect } from "../protocol.js";
+import { type Activation, compareActivations, type Paused, type Redirect } from "../protocol.js";
 import { hasReceivedWithin } from "./link.js";
 import type { Client, Link } from "./model.js";
 import { hasLostTransport } from "./move.js";
@@ -49,11 +49,18 @@ export function selectActiveLink(client: Client): void {
     client.selection = { sendId, primaryId, ...(copyId !== undefined && { copyId }) };
     client.effects.push({ media: { type: "selectTransports", selection: client.selection } });
   }
-  const trackIds = client.activeLink?.pausedTrackIds ?? [];
-  if (trackIds.join() !== client.pausedTrackIds.join()) {
-    client.pausedTrackIds = trackIds;
-    client.effects.push({ session: { type: "paused", trackIds } });
-  }
+  reportPauses(client, client.activeLink?.paused);
+}
+
+function reportPauses(client: Client, paused: Paused | undefined): void {
+  if (paused === client.paused) return;
+  const [previous, next] = [client.paused, paused].map((message) => ({
+    type: "paused" as const,
+    trackIds: message?.track_ids ?? [],
+    ...(message?.selection && { selection: message.selection }),
+  }));
+  client.paused = paused;
+  if (next && JSON.stringify(next) !== JSON.stringify(previous)) client.effects.push({ session: next });
 }
 
 /** Only the standby that the owner names is known not to be active. A previous owner may still forward what it receives. */

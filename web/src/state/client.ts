@@ -55,7 +55,6 @@ export function createClient(config: ClientConfig, now: number): Client {
     servedAt: 0,
     mediaDeadline: 0,
     selection: {},
-    pausedTrackIds: [],
     layerDemand: new Map(),
     speakers: [],
   };

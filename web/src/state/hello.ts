@@ -138,7 +138,7 @@ function attachLink(client: Client, { generation }: Attempt, welcome: Welcome, i
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const takesAudioCopies = welcome.capabilities?.includes(CAPABILITY_AUDIO_COPIES);
   const movesTransports = client.config.movesTransport && welcome.capabilities?.includes(CAPABILITY_MOVING_TRANSPORT);
-  const attached = Object.assign(link, { takesAudioCopies, movesTransports, connection, pausedTrackIds: [], usedAt: uptime });
+  const attached = Object.assign(link, { takesAudioCopies, movesTransports, connection, paused: undefined, usedAt: uptime });
   links.set(node.url, attached);
   restartPreferences(client, attached);
   return attached;

@@ -15,6 +15,7 @@ import type {
   ParticipantQuality,
   Preferences,
   RoomEvent,
+  Selection,
   ServerMessage,
   TrackInfo,
   Welcome,
@@ -87,7 +88,7 @@ export type SessionEffect =
   | { type: "lossyReceived"; message: MessageInfo }
   // Each `readHistory` gets one, in their order.
   | { type: "historyRead"; page: HistoryPage }
-  | { type: "paused"; trackIds: string[] }
+  | { type: "paused"; trackIds: string[]; selection?: Selection }
   // Subscribers need only the `layerCount` smallest layers of the track.
   | ({ type: "layerDemandChanged"; trackId: string } & LayerDemand)
   | { type: "qualityReceived"; degraded: ParticipantQuality[] }

@@ -10,6 +10,7 @@ import type {
   Layers,
   MessageInfo,
   NodeInfo,
+  Paused,
   Preferences,
   Quality,
   Welcome,
@@ -86,7 +87,7 @@ export interface Client {
   preferences?: Preferences;
   /** This and the following fields are the last ones that were reported. */
   selection: TransportSelection;
-  pausedTrackIds: string[];
+  paused?: Paused;
   layerDemand: Map<string, LayerDemand>;
   speakers: string[];
 }
@@ -98,7 +99,7 @@ export interface Link {
   transport: Transport;
   /** The highest one that the replica has announced. Its epoch is 0 if there is none. */
   activation: Activation;
-  pausedTrackIds: string[];
+  paused?: Paused;
   /** The counts of the replica's last `layers` message, by track id. */
   layers?: Layers;
   usedAt: number;

@@ -51,7 +51,7 @@ export function handleMove(client: Client, link: OpenLink, move: TransportVersio
   const { transport } = source;
   if (source !== link) {
     client.effects.push({ media: { type: "closeTransport", transportId: link.transport.id } });
-    Object.assign(link, { transport, layers: source.layers, pausedTrackIds: source.pausedTrackIds });
+    Object.assign(link, { transport, layers: source.layers, paused: source.paused });
     source.transport = { ...transport, id: NO_TRANSPORT_ID, isReady: false, hasPendingOffer: false, standbyKey: undefined };
     client.activeLink = link;
   }

@@ -36,7 +36,7 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
   if (message.welcome && epoch >= client.epoch) {
     // The owner has reversed the activation of the standby that has its transport.
     if (hasLostTransport(link)) return closeLink(client, link);
-    link.pausedTrackIds = [];
+    link.paused = undefined;
     restartPreferences(client, link);
     acceptOwner(client, link, epoch, message.welcome, 0);
   } else if (message.move) {
@@ -49,7 +49,7 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
     link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
-    link.pausedTrackIds = message.paused.track_ids;
+    link.paused = message.paused;
   } else if (message.speakers) {
     link.connection.speakers = message.speakers.identities;
   } else if (message.quality) {

@@ -103,3 +103,21 @@ test("listeners see all of an attribute change, and the recording mark", () => {
   assert.equal(view.participants.get("bob").name, "Robert");
   assert.equal(view.isRecording, false);
 });
+
+test("a selection pauses the other unmuted subscriptions of its media, also those that unmute later", () => {
+  const view = new RoomView(
+    () => {},
+    () => [],
+  );
+  view.loadRoster(buildRoster({ kind: "audio", muted: true }), "alice");
+  const track = view.tracks.get("device");
+  view.setPausedTracks([], { audio: ["other"] });
+  assert.equal(track.paused, false);
+  view.applyEvent({ identity: "bob" }, buildRoster({ kind: "audio" }));
+  assert.equal(track.paused, true);
+  view.setPausedTracks([], { audio: ["device"], video: ["other"] });
+  assert.equal(track.paused, false);
+  view.setPausedTracks([], { audio: ["other"] });
+  view.applyEvent({ identity: "alice" }, buildRoster({ kind: "audio", isSubscribed: false }));
+  assert.equal(track.paused, false);
+});

@@ -66,3 +66,13 @@ test("preferences name the videos whose elements or priority limit them", () => 
     thumbnail: { max_height: 90 },
   });
 });
+
+test("the preferences of a large room list only the videos that differ from most, and the preferred microphones", () => {
+  const buildTrack = (id, kind, height, priority = 0) => ({ id, kind, priority, measureHeight: () => height });
+  const hiddenVideos = Array.from({ length: 200 }, (_, index) => buildTrack(`hidden${index}`, "video", 0));
+  const others = [buildTrack("full", "video", Infinity), buildTrack("tutor", "audio", 0, 1), buildTrack("student", "audio", 0)];
+  assert.deepEqual(buildPreferences([...others, ...hiddenVideos]), {
+    default: { hidden: true },
+    tracks: { full: {}, tutor: { priority: 1 } },
+  });
+});

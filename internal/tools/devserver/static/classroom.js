@@ -388,7 +388,7 @@ function attachTrack(track) {
   const isAudio = track.kind === "audio" || track.kind === "screen_audio";
   if (isAudio) tile?.element.append(Object.assign(track.attach(), { id: `audio-${track.id}` }));
   else track.attach(tile?.video);
-  if (!isAudio) track.priority = track.kind === "screen" ? 2 : Number(track.participant.attributes.role === "tutor");
+  track.priority = track.kind === "screen" ? 2 : Number(track.participant.attributes.role === "tutor");
 }
 function renderParticipant(participant) {
   const tracks = [...participant.tracks.values()];
@@ -399,7 +399,7 @@ function renderParticipant(participant) {
 }
 function chooseBadge(participant, tracks) {
   if (participant.presence === "reconnecting") return "reconnecting";
-  if (tracks.some((track) => track.kind === "video" && track.paused)) return "video paused: low bandwidth";
+  if (tracks.some((track) => track.kind === "video" && track.paused)) return "video paused";
   return tracks.some((track) => track.kind === "audio" && !track.muted) ? "" : "muted";
 }
 function isPlaying(track) {

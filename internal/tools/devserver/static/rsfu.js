@@ -243,6 +243,7 @@ var MAX_NAME_BYTES = 256;
 var MAX_PENDING_REQUESTS = 32;
 var MAX_PREFERENCES = 800;
 var MAX_RECIPIENTS = 250;
+var MAX_SMALL_ROOM_SIZE = 50;
 var MAX_SUSPECTS = 16;
 var MAX_TRACKS_PER_PARTICIPANT = 8;
 var NAME_KEY = "name";
@@ -1673,7 +1674,7 @@ function handleMove(client, link, move) {
   const { transport } = source;
   if (source !== link) {
     client.effects.push({ media: { type: "closeTransport", transportId: link.transport.id } });
-    Object.assign(link, { transport, layers: source.layers, pausedTrackIds: source.pausedTrackIds });
+    Object.assign(link, { transport, layers: source.layers, paused: source.paused });
     source.transport = { ...transport, id: NO_TRANSPORT_ID, isReady: false, hasPendingOffer: false, standbyKey: void 0 };
     client.activeLink = link;
   }
@@ -2404,11 +2405,17 @@ function selectActiveLink(client) {
     client.selection = { sendId, primaryId, ...copyId !== void 0 && { copyId } };
     client.effects.push({ media: { type: "selectTransports", selection: client.selection } });
   }
-  const trackIds = client.activeLink?.pausedTrackIds ?? [];
-  if (trackIds.join() !== client.pausedTrackIds.join()) {
-    client.pausedTrackIds = trackIds;
-    client.effects.push({ session: { type: "paused", trackIds } });
-  }
+  reportPauses(client, client.activeLink?.paused);
+}
+function reportPauses(client, paused) {
+  if (paused === client.paused) return;
+  const [previous, next] = [client.paused, paused].map((message) => ({
+    type: "paused",
+    trackIds: message?.track_ids ?? [],
+    ...message?.selection && { selection: message.selection }
+  }));
+  client.paused = paused;
+  if (next && JSON.stringify(next) !== JSON.stringify(previous)) client.effects.push({ session: next });
 }
 function findCopyLink(client) {
   const link = client.config.hedgesAudio && isAttached(client) ? client.links.get(client.welcome.link?.url ?? "") : void 0;
@@ -2665,7 +2672,7 @@ function attachLink(client, { generation }, welcome, iceServers) {
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const takesAudioCopies = welcome.capabilities?.includes(CAPABILITY_AUDIO_COPIES);
   const movesTransports = client.config.movesTransport && welcome.capabilities?.includes(CAPABILITY_MOVING_TRANSPORT);
-  const attached = Object.assign(link, { takesAudioCopies, movesTransports, connection, pausedTrackIds: [], usedAt: uptime });
+  const attached = Object.assign(link, { takesAudioCopies, movesTransports, connection, paused: void 0, usedAt: uptime });
   links.set(node.url, attached);
   restartPreferences(client, attached);
   return attached;
@@ -2737,7 +2744,7 @@ function handleLinkMessage(client, link, message) {
   if (message.heartbeat) link.connection.continuation = message.heartbeat.continues;
   if (message.welcome && epoch >= client.epoch) {
     if (hasLostTransport(link)) return closeLink(client, link);
-    link.pausedTrackIds = [];
+    link.paused = void 0;
     restartPreferences(client, link);
     acceptOwner(client, link, epoch, message.welcome, 0);
   } else if (message.move) {
@@ -2750,7 +2757,7 @@ function handleLinkMessage(client, link, message) {
     link.transport.hasQueuedMessage = true;
     client.effects.push({ media: { type: "negotiate", transportId: link.transport.id, message: message.negotiation } });
   } else if (message.paused) {
-    link.pausedTrackIds = message.paused.track_ids;
+    link.paused = message.paused;
   } else if (message.speakers) {
     link.connection.speakers = message.speakers.identities;
   } else if (message.quality) {
@@ -2888,7 +2895,6 @@ function createClient(config, now) {
     servedAt: 0,
     mediaDeadline: 0,
     selection: {},
-    pausedTrackIds: [],
     layerDemand: /* @__PURE__ */ new Map(),
     speakers: []
   };
@@ -3765,10 +3771,29 @@ var MAX_ENLARGEMENT = 1.2;
 var HEIGHT_STEP = 30;
 var MAX_HEIGHT = 4320;
 var MAX_SCREEN_THUMBNAIL_HEIGHT = 270;
-function buildPreferences(videos) {
-  const entries = [...videos].map((video) => [video.id, buildPreference(video)]);
-  const nonDefaultEntries = entries.filter(([, preference]) => Object.keys(preference).length > 0);
-  return { tracks: Object.fromEntries(nonDefaultEntries.slice(0, MAX_PREFERENCES)) };
+function buildPreferences(tracks) {
+  const [videoEntries, audioEntries] = [[], []];
+  for (const track of tracks) {
+    if (getMediaKind(track.kind) === "video") videoEntries.push([track.id, buildPreference(track)]);
+    else if (track.priority > 0) audioEntries.push([track.id, { priority: track.priority }]);
+  }
+  const defaultJson = videoEntries.length > MAX_SMALL_ROOM_SIZE ? findMostCommonJson(videoEntries) : "{}";
+  const entries = [...audioEntries, ...videoEntries.filter(([, preference]) => JSON.stringify(preference) !== defaultJson)];
+  return {
+    ...defaultJson !== "{}" && { default: JSON.parse(defaultJson) },
+    tracks: Object.fromEntries(entries.slice(0, MAX_PREFERENCES))
+  };
+}
+function findMostCommonJson(entries) {
+  const counts = /* @__PURE__ */ new Map();
+  let mostCommon = "{}";
+  for (const [, preference] of entries) {
+    const json = JSON.stringify(preference);
+    const count = (counts.get(json) ?? 0) + 1;
+    counts.set(json, count);
+    if (count > (counts.get(mostCommon) ?? 0)) mostCommon = json;
+  }
+  return mostCommon;
 }
 function buildPreference(video) {
   const height = video.measureHeight();
@@ -3798,6 +3823,7 @@ var RoomView = class {
   #localIdentity = "";
   /** May name a track before its event, which can arrive later on another link. */
   #pausedTrackIds = [];
+  #selection = {};
   /** Any listener may close the view, so this is checked after every event that precedes an addition. */
   #isClosed = false;
   constructor(emit, listReceivers, setPreferences) {
@@ -3849,12 +3875,11 @@ var RoomView = class {
     this.#addPendingUnsubscribes(track, 1);
     return outcome.finally(() => this.#addPendingUnsubscribes(track, -1));
   }
-  setPausedTracks(trackIds) {
+  setPausedTracks(trackIds, selection = {}) {
     this.#pausedTrackIds = trackIds;
+    this.#selection = selection;
     for (const track of this.tracks.values()) {
-      if (track.paused === trackIds.includes(track.id)) continue;
-      track.paused = !track.paused;
-      this.#emit("trackUpdated", track);
+      if (this.#updatePause(track)) this.#emit("trackUpdated", track);
     }
   }
   /** Must be called when a result of `listReceivers` may have changed, and periodically. */
@@ -3873,12 +3898,20 @@ var RoomView = class {
     this.#isPreferenceUpdateQueued = true;
     queueMicrotask(() => {
       this.#isPreferenceUpdateQueued = false;
-      const preferences = buildPreferences([...this.tracks.values()].filter(({ kind }) => getMediaKind(kind) === "video"));
+      const preferences = buildPreferences(this.tracks.values());
       const json = JSON.stringify(preferences);
       if (json !== this.#preferencesJson && !this.#isClosed) this.#setPreferences(preferences);
       this.#preferencesJson = json;
     });
   };
+  /** Reports whether `paused` has changed. */
+  #updatePause(track) {
+    const selectedIds = this.#selection[getMediaKind(track.kind)];
+    const isPlayable = track.hasSubscription && track.participant.receivable && !track.muted;
+    const wasPaused = track.paused;
+    track.paused = this.#pausedTrackIds.includes(track.id) || isPlayable && selectedIds?.includes(track.id) === false;
+    return track.paused !== wasPaused;
+  }
   #addPendingUnsubscribes(track, count) {
     const wasSubscribed = track.subscribed;
     track.pendingUnsubscribeCount += count;
@@ -3907,7 +3940,7 @@ var RoomView = class {
       Object.assign(participant, this.#describeGroup(participant.identity, roster));
       return participant.group !== group || participant.receivable !== receivable;
     });
-    const changedTracks = changedParticipants.flatMap(({ tracks }) => [...tracks.values()]).filter((track) => this.#routeReceiver(track));
+    const changedTracks = changedParticipants.flatMap(({ tracks }) => [...tracks.values()]).filter((track) => [this.#updatePause(track), this.#routeReceiver(track)].includes(true));
     this.#reconcileRoom(roster);
     for (const participant of changedParticipants) if (!this.#isClosed) this.#emit("participantUpdated", participant);
     for (const track of changedTracks) if (!this.#isClosed) this.#emit("trackUpdated", track);
@@ -3955,7 +3988,9 @@ var RoomView = class {
       muted,
       hasSubscription
     });
-    if (!existing) Object.assign(track, { paused: this.#pausedTrackIds.includes(id), decodable: isDecodable(info) });
+    if (!existing) track.decodable = isDecodable(info);
+    if (!existing && getMediaKind(kind) === "video") this.#queuePreferenceUpdate();
+    this.#updatePause(track);
     participant.tracks.set(id, track);
     this.tracks.set(id, track);
     this.#routeReceiver(track);
@@ -4274,7 +4309,7 @@ var Session = class extends Emitter {
       case "completed":
         return this.#calls.completeCall(effect.outcome);
       case "paused":
-        return this.#room.setPausedTracks(effect.trackIds);
+        return this.#room.setPausedTracks(effect.trackIds, effect.selection);
       case "qualityReceived":
         return this.#quality.setDegraded(effect.degraded);
       case "speakersChanged":
