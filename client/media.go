@@ -171,7 +171,7 @@ func (d *driver) buildMediaConfig(configured *mediaTransport, configure clientst
 		MayMove: configure.MayMove, Node: mediaclient.Node{Name: configure.Node.Name, URL: configure.Node.URL},
 		OnPacket: func(trackID string, packet *rtp.Packet, captureTime time.Time) {
 			s.receivePacket(configured, transportID, Packet{
-				TrackID: trackID, Codec: configured.codecs.getCodec(packet).GetName(), Node: configured.GetNodeName(), CaptureTime: captureTime, RTP: packet,
+				TrackID: trackID, Codec: configured.codecs.getCodec(packet).GetName(), Node: configured.GetSourceName(), CaptureTime: captureTime, RTP: packet,
 			})
 		},
 		OnDuplicate: s.config.Trace.reportDuplicate,

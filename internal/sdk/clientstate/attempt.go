@@ -180,7 +180,8 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 func (c *Client) buildResume(opened *attempt) *protocol.Resume {
 	resume := &protocol.Resume{Room: c.getRoomName(), Sequence: c.roster.Sequence}
 	// A URL without a link may be a load balancer's, which leads to the owner after a redirect at most.
-	if kept := cmp.Or(c.findLinkByURL(opened.url), c.ownerLink); kept != nil {
+	// A standby may have an earlier state of a transport that has moved.
+	if kept := cmp.Or(c.findLinkByURL(opened.url), c.ownerLink); kept != nil && (kept.node.URL == opened.url || !opened.isPassive || !kept.transport.mayMove) {
 		resume.TransportID = kept.transport.id
 	}
 	if !opened.isPassive {
@@ -200,6 +201,7 @@ func (c *Client) handleAttemptMessage(attempt *attempt, message protocol.ServerM
 	case message.Welcome != nil && c.canAcceptWelcome(attempt, message):
 		c.acceptWelcome(attempt, message.Epoch, *message.Welcome)
 	case message.Welcome != nil, attempt.isPassive:
+		c.closeIfContinued(message)
 		c.failAttempt(attempt, nil)
 	case message.Error != nil:
 		c.handleAttemptError(attempt, message)

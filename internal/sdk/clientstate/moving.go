@@ -118,10 +118,23 @@ func (c *Client) handleMove(l *link, move protocol.TransportVersion) {
 // moveTransport leaves source without a transport. Its connection carries the session until the room has a new owner.
 func (c *Client) moveTransport(source, target *link) {
 	moved := source.transport
+	if c.ownerTransport == target.transport {
+		c.setOwnerTransport(moved)
+	}
 	c.mover = mover{replaced: append(c.mover.replaced, replacedTransport{id: target.transport.id, closeAt: c.uptime + replacedLifetime})}
 	source.transport, target.transport = &transport{negotiator: c.newNegotiator(), hasLeft: true}, moved
 	moved.awaitsMove, target.move.continuedID, target.activationReceivedAt, c.activeLink = true, 0, new(c.uptime), target
 	c.emit(MoveTransport{TransportID: moved.id, Generation: target.move.lastGeneration, Node: target.node, Candidates: target.move.candidates})
+}
+
+// closeIfContinued takes a refused Welcome. Its sender may have continued the transport to the owner after the client had closed
+// their link. The next Hello then asks for a new transport.
+func (c *Client) closeIfContinued(message protocol.ServerMessage) {
+	if welcome := message.Welcome; welcome != nil && max(message.Epoch, welcome.Activation.Epoch) >= c.epoch {
+		if l := c.findLinkByTransport(welcome.TransportID); l != nil && l.transport.mayMove && l.node.URL != welcome.Node.URL {
+			c.closeLink(l)
+		}
+	}
 }
 
 // tryVote grants at most one of the two numbers of each grant, so that only one replica ever gets the remaining indexes.

@@ -9,7 +9,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/pion/rtp"
@@ -78,12 +77,12 @@ type Conn struct {
 	// wakeup makes the control goroutine run before its timer expires.
 	wakeup chan struct{}
 	reader reader
-	// node is the one to which the transport sends.
-	node atomic.Pointer[Node]
 
 	mutex sync.Mutex
 	state State
 	path  path
+	// node is the one to which the transport sends.
+	node *Node
 	// standby is nil without SetStandby.
 	standby *standbyPath
 	session *transport.Session
@@ -129,7 +128,7 @@ func Connect(config Config) *Conn {
 			c.path.WriteDatagram(datagram)
 		},
 	})
-	c.node.Store(&config.Node)
+	c.node = &config.Node
 	c.session.FollowsAdvances = config.MayMove
 	c.reader.conn, c.session.UsesParity, c.session.RepeatsDatagrams = c, true, true
 	go c.runHandshake(ctx)

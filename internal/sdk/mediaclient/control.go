@@ -107,7 +107,7 @@ func (c *Conn) runTimers(ctx context.Context) controlEffects {
 		c.state = Failed
 	}
 	effects.timeout = min(c.detectSilence(ctx, now), c.path.checkAt.Sub(now), c.computeDialTime().Sub(now))
-	if effects.timeout, effects.node = min(effects.timeout, c.checkStandbyIfDue(now)), c.node.Load(); c.standby != nil {
+	if effects.timeout, effects.node = min(effects.timeout, c.checkStandbyIfDue(now)), c.node; c.standby != nil {
 		effects.standby = standbyStatus{c.standby, c.standby.isAnswered}
 	}
 	if !c.feedbackAt.IsZero() {

@@ -155,7 +155,7 @@ func (c *Conn) dialCandidate(ctx context.Context, network string, address netip.
 // replaceSocket makes the transport send on socket. The caller holds the mutex.
 func (c *Conn) replaceSocket(ctx context.Context, socket net.Conn) {
 	c.adoptSocket(socket, closeWithContext(ctx, socket))
-	go c.reader.readSocket(socket)
+	go c.reader.readSocket(socket, c.node)
 	if !c.path.isMoving {
 		c.requestEarlyKeyframes()
 	}

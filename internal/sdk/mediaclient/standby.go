@@ -17,7 +17,7 @@ const standbyCheckInterval = 2*consentInterval - 100*time.Millisecond
 
 // Node is a server that can continue a transport.
 type Node struct {
-	// Name is returned by GetNodeName. URL is only passed to the callbacks.
+	// Name is returned by GetSourceName. URL is only passed to the callbacks.
 	Name, URL  string
 	Candidates []netip.AddrPort
 }
@@ -65,17 +65,17 @@ func (c *Conn) MoveToNode(node Node) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch s := c.standby; {
-	case c.node.Load().URL == node.URL:
+	case c.node.URL == node.URL:
 	case s != nil && s.socket != nil && s.node.URL == node.URL:
 		c.promoteStandby()
 	default:
-		c.node.Store(&node)
+		c.node = &node
 		c.dialNextNode(node.Candidates)
 	}
 }
 
-// GetNodeName returns the name of the node to which the transport sends. It does not block.
-func (c *Conn) GetNodeName() string { return c.node.Load().Name }
+// GetSourceName returns the name of the node that has sent the current packet. It may be called only in OnPacket.
+func (c *Conn) GetSourceName() string { return c.reader.source.Name }
 
 // dialStandbyIfDue replaces an unanswered socket. The caller does not hold the mutex.
 func (c *Conn) dialStandbyIfDue(ctx context.Context) {
@@ -150,9 +150,9 @@ func (c *Conn) readStandbySocket(s *standbyPath, socket net.Conn) {
 		}
 		if isPromoted {
 			for _, early := range deferred {
-				c.reader.handleDatagram(early, arrivedAt)
+				c.reader.handleDatagram(&s.node, early, arrivedAt)
 			}
-			c.reader.readSocket(socket)
+			c.reader.readSocket(socket, &s.node)
 			return
 		}
 	}
@@ -188,7 +188,7 @@ func (c *Conn) receiveStandbyDatagram(s *standbyPath, socket net.Conn, datagram 
 func (c *Conn) promoteStandby() {
 	s, p := c.standby, &c.path
 	c.standby = nil
-	c.node.Store(&s.node)
+	c.node = &s.node
 	c.config.Remote.Candidates, p.candidateIndex, p.dialAt = s.node.Candidates, s.candidateIndex, time.Time{}
 	c.session.ExpectAdvances(maps.Values(c.receivers))
 	c.adoptSocket(s.socket, s.closeSocket)

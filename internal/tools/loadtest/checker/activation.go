@@ -13,6 +13,7 @@ import (
 func (r *room) checkActivations() {
 	firstRecords := map[protocol.Activation]*history.Record{}
 	for _, c := range r.clients {
+		r.result.Measurements.MovedTransports += len(c.moves)
 		for _, selected := range c.selections {
 			if activation := selected.record.Activation; activation != nil && activation.Number > 0 && selected.record.Time < getTime(firstRecords[*activation]) {
 				firstRecords[*activation] = selected.record
@@ -64,7 +65,8 @@ func (r *room) checkPresenceKept(c *client, activated *history.Record) {
 }
 
 // checkSingleForwarder checks that no packet reached its subscribers through two nodes, which shows that its
-// publisher sent it on two links. checkDuplicates finds that only if one subscriber got both copies.
+// publisher sent it on two links. checkDuplicates finds that only if one subscriber got both copies. A moved transport
+// repeats the packets after its checkpoint.
 func (r *room) checkSingleForwarder() {
 	runsByTrack := map[string][]*history.Record{}
 	for _, c := range r.clients {
@@ -85,7 +87,7 @@ func (r *room) checkSingleForwarder() {
 			if highest != nil && highest.Packets.Height != run.Height {
 				highest = nil // each simulcast layer moves to another link by itself
 			}
-			if highest != nil && run.First <= highest.Packets.Last && run.Node != highest.Packets.Node {
+			if highest != nil && run.First <= highest.Packets.Last && run.Node != highest.Packets.Node && !precedesMove(r.tracks[trackID].publisher, run) {
 				r.reportViolation(checkPackets, r.tracks[trackID].publisher, evidence{highest, record}, "numbers %d to %d of track %s came through both %s and %s",
 					run.First, min(run.Last, highest.Packets.Last), trackID, highest.Packets.Node, run.Node)
 				break

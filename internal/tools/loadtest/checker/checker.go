@@ -180,6 +180,7 @@ func (m *Measurements) add(other Measurements) {
 	m.VideoPauses += other.VideoPauses
 	m.TransportRebuilds += other.TransportRebuilds
 	m.Activations += other.Activations
+	m.MovedTransports += other.MovedTransports
 	m.NeedlessActivations += other.NeedlessActivations
 	m.PacketsDelivered += other.PacketsDelivered
 	m.PacketsPaused += other.PacketsPaused

@@ -63,6 +63,7 @@ type client struct {
 	// lifecycle has the events that joined, replaced or removed the session or changed its presence.
 	lifecycle []*logEntry
 
+	moves       []move
 	unrecovered bool
 }
 
@@ -128,6 +129,8 @@ func (c *client) addRecord(record *history.Record) error {
 		return c.addReceived(record)
 	case history.KindAttached:
 		return c.addAttached(record)
+	case history.KindMoved:
+		return c.addMoved(record)
 	case history.KindActivated:
 		return c.addActivated(record)
 	case history.KindDisconnected:
@@ -192,6 +195,8 @@ func (c *client) addReceived(record *history.Record) error {
 		connection.firstWelcome, connection.lastWelcome = cmp.Or(connection.firstWelcome, record), record
 		c.setPauses(connection, record)
 		return c.signaling.linkTransport(connection, record)
+	case message.Move != nil:
+		connection.hasMoveMessage, connection.awaitsMove = true, false
 	case message.Paused != nil:
 		c.setPauses(connection, record)
 	case message.Heartbeat != nil && message.Heartbeat.Link != nil && c.isAttachedTo(connection):

@@ -13,8 +13,9 @@ type connection struct {
 	hello, firstWelcome, lastWelcome, closed *history.Record
 	// pauses is its last welcome or announcement of paused tracks.
 	pauses *history.Record
-	// transport is that of its last welcome.
-	transport *transport
+	// transport is that of its last welcome or move. awaitsMove lasts from a move until the node's message about it.
+	transport                  *transport
+	awaitsMove, hasMoveMessage bool
 }
 
 // getNode needs a welcome.
@@ -90,13 +91,13 @@ func (c *client) addAttached(record *history.Record) error {
 	return nil
 }
 
-// addActivated ignores an activation of the selected transport, which follows an attachment.
+// addActivated ignores an activation of the selected transport and node, which follows an attachment.
 func (c *client) addActivated(record *history.Record) error {
 	activated := c.signaling.transports[record.TransportID]
 	if activated == nil {
 		return fmt.Errorf("activated transport %d has no welcome", record.TransportID)
 	}
-	if c.hasJoined() && activated != c.signaling.selected {
+	if c.hasJoined() && (activated != c.signaling.selected || activated.getLink().getNode() != c.selections[len(c.selections)-1].getNode()) {
 		selected := &selection{connection: activated.getLink(), record: record}
 		if last := c.getLastAttachment(); c.isAttachedTo(selected.connection) && last.demoted == nil {
 			selected.owner = last

@@ -67,7 +67,7 @@ func (r *room) findActivatedPeriods(c *client) (activated, outages intervalSet) 
 // findLinkedPeriods returns when t had an open connection to a node without a fault.
 func (r *room) findLinkedPeriods(t *transport) (periods intervalSet) {
 	for _, link := range t.links {
-		periods = append(periods, interval{link.firstWelcome.Time, getTime(link.closed)}.subtract(r.findFaultsOfNode(link.getNode().Name))...)
+		periods = append(periods, interval{link.joinedAt, min(link.leftAt, getTime(link.closed))}.subtract(r.findFaultsOfNode(link.getNode().Name))...)
 	}
 	return mergeIntervals(periods...)
 }

@@ -78,6 +78,8 @@ type Measurements struct {
 	TransportRebuilds int
 	// Activations counts the activations by a standby. NeedlessActivations had no fault of any node before them.
 	Activations, NeedlessActivations int
+	// MovedTransports counts the transports that a standby has continued.
+	MovedTransports int
 	// VideoPauses counts the announced pauses of one track for one subscriber.
 	VideoPauses int
 

@@ -41,7 +41,7 @@ type signaling struct {
 type transport struct {
 	id uint64
 	// links are the connections that were welcomed with the transport. Only the last one negotiates.
-	links []*connection
+	links []transportLink
 	// primaryPeriods is when it was the primary transport. The SDK reports its transitions only then.
 	primaryPeriods intervalSet
 	offers         [sideCount]map[uint64]*offer
@@ -53,8 +53,14 @@ type transport struct {
 	unsettled []*offer
 }
 
+// transportLink is a connection while it has a transport, unless it closes earlier.
+type transportLink struct {
+	*connection
+	joinedAt, leftAt history.Time
+}
+
 func (t *transport) getLink() *connection {
-	return t.links[len(t.links)-1]
+	return t.links[len(t.links)-1].connection
 }
 
 // offer is one offer id. Of its records, only sent is never nil.
@@ -107,7 +113,7 @@ func (s *signaling) linkTransport(link *connection, welcome *history.Record) err
 		s.transports[id] = t
 	}
 	if link.transport != t && (isNew || link.closed == nil) {
-		t.links = append(t.links, link)
+		t.links = append(t.links, transportLink{connection: link, joinedAt: link.firstWelcome.Time, leftAt: never})
 	}
 	link.transport = t
 	if firstOffer := link.hello.Sent.Hello.Offer; isNew && firstOffer != nil {
@@ -158,7 +164,7 @@ func (s *signaling) addTransition(record *history.Record) {
 
 // addMessage ignores a link that is nil, closed, not welcomed, or displaced from its transport.
 func (s *signaling) addMessage(link *connection, record *history.Record, sender side, message *protocol.Negotiation) error {
-	if link == nil || link.closed != nil || link.transport == nil || link != link.transport.getLink() {
+	if link == nil || link.closed != nil || link.transport == nil || link.awaitsMove || link != link.transport.getLink() {
 		return nil
 	}
 	t := link.transport

@@ -59,9 +59,9 @@ func (c *Client) RecordClose() {
 	c.record(Record{Kind: KindClose})
 }
 
-// RecordSent is Trace.Sent. It drops pings, removes the token and the secret, and summarizes SDP.
+// RecordSent is Trace.Sent. It drops pings and the replies to moves and ballots, removes the token and the secret, and summarizes SDP.
 func (c *Client) RecordSent(generation uint64, url string, message protocol.ClientMessage) {
-	if message.Ping != nil {
+	if message.Ping != nil || message.Moved != nil || message.Vote != nil {
 		return
 	}
 	reduced := protocol.ClientMessage{Request: message.Request, Negotiation: reduceNegotiation(message.Negotiation), Lossy: message.Lossy, History: message.History}
@@ -75,7 +75,7 @@ func (c *Client) RecordSent(generation uint64, url string, message protocol.Clie
 // RecordReceived is Trace.Received. It summarizes SDP and keeps a heartbeat only if it is from
 // an owner and changes the degraded flag or the standby. The hello's record has the connection's URL.
 func (c *Client) RecordReceived(generation uint64, _ string, message protocol.ServerMessage) {
-	if message.Heartbeat != nil && (message.Epoch == 0 || !c.applyHeartbeat(message.Heartbeat)) {
+	if message.Ballot != nil || message.Heartbeat != nil && (message.Epoch == 0 || !c.applyHeartbeat(message.Heartbeat)) {
 		return
 	}
 	if message.Welcome != nil && message.Epoch != 0 {
@@ -107,6 +107,11 @@ func (c *Client) RecordDisconnected(generation uint64) {
 // RecordAttached is Trace.Attached. RecordReceived has already recorded the epoch and the welcome.
 func (c *Client) RecordAttached(generation uint64, _ int64, _ protocol.Welcome) {
 	c.record(Record{Kind: KindAttached, Generation: generation})
+}
+
+// RecordMoved is Trace.Moved.
+func (c *Client) RecordMoved(generation, transportID uint64) {
+	c.record(Record{Kind: KindMoved, Generation: generation, TransportID: transportID})
 }
 
 // RecordActivated is Trace.Activated.

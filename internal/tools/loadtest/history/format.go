@@ -218,6 +218,7 @@ const (
 	KindReceived        Kind = "received"         // Generation, Received
 	KindDisconnected    Kind = "disconnected"     // Generation
 	KindAttached        Kind = "attached"         // Generation
+	KindMoved           Kind = "moved"            // Generation, TransportID
 	KindActivated       Kind = "activated"        // TransportID, Activation
 	KindRequested       Kind = "requested"        // Request
 	KindCompleted       Kind = "completed"        // Outcome

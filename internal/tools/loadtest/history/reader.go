@@ -139,7 +139,7 @@ func (r *Record) validate(previous Time, clientCount int) error {
 
 func (r *Record) hasRequiredFields() bool {
 	switch r.Kind {
-	case KindJoinCall, KindJoinReturn, KindLeaveCall, KindClose, KindDisconnected, KindAttached, KindRoster, KindCorruptPacket, KindDownlink, KindDelayed:
+	case KindJoinCall, KindJoinReturn, KindLeaveCall, KindClose, KindDisconnected, KindAttached, KindRoster, KindCorruptPacket, KindDownlink, KindDelayed, KindMoved:
 		return true
 	case KindClient:
 		return r.Info != nil

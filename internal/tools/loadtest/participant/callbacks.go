@@ -18,7 +18,7 @@ func (p *Participant) newTrace() *client.Trace {
 		Sent: p.record.RecordSent, Received: p.handleReceived, Closed: p.record.RecordDisconnected,
 		Requested: p.record.RecordRequested, Completed: p.record.RecordCompleted,
 		Attached: p.handleAttached, Activated: p.record.RecordActivated, Transition: p.handleTransition,
-		Duplicate: p.environment.Recorder.RecordFilteredDuplicate,
+		Moved: p.record.RecordMoved, Duplicate: p.environment.Recorder.RecordFilteredDuplicate,
 	}
 }
 

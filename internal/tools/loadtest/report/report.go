@@ -59,7 +59,9 @@ type Verdict struct {
 	// Activations counts the standbys that activated, per room. NeedlessActivations followed no fault of a node.
 	Activations         int `json:"activations"`
 	NeedlessActivations int `json:"needless_activations"`
-	VideoPauses         int `json:"video_pauses"`
+	// MovedTransports counts the transports that a standby has continued.
+	MovedTransports int `json:"moved_transports,omitzero"`
+	VideoPauses     int `json:"video_pauses"`
 
 	PacketsDelivered uint64 `json:"packets_delivered"`
 	PacketsLost      uint64 `json:"packets_lost"`
@@ -217,6 +219,7 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		Rollbacks:           measured.Rollbacks,
 		TransportRebuilds:   measured.TransportRebuilds,
 		Activations:         measured.Activations,
+		MovedTransports:     measured.MovedTransports,
 		NeedlessActivations: measured.NeedlessActivations,
 		VideoPauses:         measured.VideoPauses,
 

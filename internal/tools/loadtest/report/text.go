@@ -122,6 +122,9 @@ func (v *Verdict) writeCounts(text *strings.Builder) {
 	fmt.Fprintf(text, "%d resumes, %d collisions, %d rollbacks, %d transport rebuilds, %d video pauses\n",
 		v.Resumes, v.Collisions, v.Rollbacks, v.TransportRebuilds, v.VideoPauses)
 	fmt.Fprintf(text, "%d activations of a standby, %d of them without a fault of a node\n", v.Activations, v.NeedlessActivations)
+	if v.MovedTransports > 0 {
+		fmt.Fprintf(text, "%d transports moved to a standby\n", v.MovedTransports)
+	}
 	fmt.Fprintf(text, "Per participant-hour: %.1f s of frozen video, %.1f s of missing audio\n", v.FrozenVideo, v.MissingAudio)
 	v.writeLayers(text)
 	if v.Unaffected.RoomCount > 0 {
