@@ -9,20 +9,24 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 	"github.com/wovenleaf/rsfu/internal/tools/devserver"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/layout"
 )
 
 // defaultDevDirectory holds the key file that `rsfu token` reads by default.
 const defaultDevDirectory = ".rsfu-dev"
 
 type devCommand struct {
-	Nodes        int    `default:"3" help:"Number of nodes."`
-	StoreMembers int    `default:"3" help:"Number of store members."`
-	Directory    string `default:".rsfu-dev" help:"Directory for the key, which is kept across runs, and for the logs and store data, which are not."`
-	FirstPort    int    `default:"7880" help:"First of the consecutive TCP ports, three for each node and two for each store member. The classroom uses the port below it. 0 chooses free ports."`
+	Nodes        int           `default:"3" help:"Number of nodes."`
+	StoreMembers int           `default:"3" help:"Number of store members."`
+	Regions      int           `placeholder:"COUNT" help:"Number of regions, region-0 and so on, among which the nodes and members are divided. Default: none."`
+	RegionRTT    time.Duration `default:"80ms" help:"Round-trip time between two regions."`
+	Directory    string        `default:".rsfu-dev" help:"Directory for the key, which is kept across runs, and for the logs and store data, which are not."`
+	FirstPort    int           `default:"7880" help:"First of the consecutive TCP ports, three for each node and two for each store member. The classroom uses the port below it. 0 chooses free ports."`
 
 	NodeArguments []string `arg:"" optional:"" help:"Flags of rsfu server for every node, after --."`
 }
@@ -37,6 +41,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		Directory:        c.Directory,
 		NodeCount:        c.Nodes,
 		StoreMemberCount: c.StoreMembers,
+		Regions:          layout.Regions{Count: c.Regions, RTT: c.RegionRTT},
 		FirstPort:        c.FirstPort,
 		NodeArguments:    c.NodeArguments,
 	})
@@ -69,7 +74,7 @@ func (c *devCommand) printSummary(cluster *localcluster.Cluster, classroomURL st
 	fmt.Println("The cluster is ready. Press Ctrl-C to stop it.")
 	fmt.Println("Open the example classroom at", classroomURL)
 	for _, node := range cluster.Nodes {
-		fmt.Printf(row, node.Name, node.URL+"  admin API: "+node.AdminURL)
+		fmt.Printf(row, node.Name, strings.TrimSpace(node.URL+"  admin API: "+node.AdminURL+"  "+node.Region))
 	}
 	fmt.Printf(row, "store", strings.Join(cluster.StoreEndpoints(), ","))
 	fmt.Printf(row, "logs", c.Directory)

@@ -29,6 +29,7 @@ func (c *Cluster) createMembers(addresses []listenAddresses) (err error) {
 		return err
 	}
 	names := make([]string, len(addresses))
+	proxies := make([][]proxyStarter, len(addresses))
 	for i := range addresses {
 		names[i] = fmt.Sprintf("store-%d", i)
 		address := addresses[i].peer
@@ -37,10 +38,14 @@ func (c *Cluster) createMembers(addresses []listenAddresses) (err error) {
 				return err
 			}
 		}
+		if address, proxies[i], err = c.network.routeMember(c.config.Regions.GetMemberRegion(i), address); err != nil {
+			return err
+		}
 		c.memberList = append(c.memberList, names[i]+"="+address)
 	}
 	for i, name := range names {
 		c.Members = append(c.Members, c.newMember(name, name, addresses[i], c.memberList))
+		c.Members[i].proxyStarters = proxies[i]
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"runtime"
 	"strings"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/layout"
 )
 
 // Node is an `rsfu server` process.
@@ -19,6 +21,8 @@ type Node struct {
 	PeerAddress string
 	// AdminURL is the http:// base URL of the admin API and the metrics.
 	AdminURL string
+	// Region is empty in a cluster without regions.
+	Region string
 }
 
 // directRouter is the Router that adds no proxy.
@@ -27,21 +31,43 @@ type directRouter struct{}
 func (directRouter) RouteStore(_ int, address string) (string, error) { return address, nil }
 func (directRouter) RoutePeer(_ int, address string) (string, error)  { return address, nil }
 
-func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
-	name := fmt.Sprintf("node-%d", index)
-	router := c.config.Router
-	if router == nil {
-		router = directRouter{}
+func formatNodeName(index int) string {
+	return fmt.Sprintf("node-%d", index)
+}
+
+// nodeRoutes are the addresses of a node's links, with any proxies on them.
+type nodeRoutes struct {
+	advertisedPeerAddress string
+	storeEndpoints        []string
+	proxyStarters         []proxyStarter
+}
+
+func (c *Cluster) routeNode(index int, peerAddress string) (routes nodeRoutes, err error) {
+	router, region := cmp.Or[Router](c.config.Router, directRouter{}), c.config.Regions.GetNodeRegion(index, c.config.NodeCount)
+	if peerAddress, err = router.RoutePeer(index, peerAddress); err == nil {
+		routes.advertisedPeerAddress, routes.proxyStarters, err = c.network.routePeerPort(region, peerAddress)
 	}
-	advertisedPeerAddress, err := router.RoutePeer(index, addresses.peer)
 	if err != nil {
-		return nil, fmt.Errorf("route the peer port of %s: %w", name, err)
+		return routes, fmt.Errorf("route the peer port of %s: %w", formatNodeName(index), err)
 	}
-	endpoints := make([]string, len(c.Members))
-	for i, m := range c.Members {
-		if endpoints[i], err = router.RouteStore(index, m.Address); err != nil {
-			return nil, fmt.Errorf("route %s to %s: %w", name, m.Name, err)
+	for memberIndex, m := range c.Members {
+		endpoint, err := router.RouteStore(index, m.Address)
+		if err == nil {
+			endpoint, err = c.network.routeStore(region, c.config.Regions.GetMemberRegion(memberIndex), endpoint)
 		}
+		if err != nil {
+			return routes, fmt.Errorf("route %s to %s: %w", formatNodeName(index), m.Name, err)
+		}
+		routes.storeEndpoints = append(routes.storeEndpoints, endpoint)
+	}
+	return routes, nil
+}
+
+func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
+	name := formatNodeName(index)
+	routes, err := c.routeNode(index, addresses.peer)
+	if err != nil {
+		return nil, err
 	}
 	adminAddress, err := c.ports.allocateAddress()
 	if err != nil {
@@ -52,21 +78,28 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 		"--listen", addresses.client,
 		"--peer-listen", addresses.peer,
 		"--admin-listen", adminAddress,
-		"--advertise-peer-url", "http://" + advertisedPeerAddress,
-		"--store", strings.Join(endpoints, ","),
+		"--advertise-peer-url", "http://" + routes.advertisedPeerAddress,
+		"--store", strings.Join(routes.storeEndpoints, ","),
 		"--key-file", c.KeyPath,
 		"--media-port", "0",
 	}, c.config.NodeArguments...)
 	isReady := func(ctx context.Context) bool { return isNodeReady(ctx, addresses.client) }
 	process := newProcess(c.config, name, arguments, isReady)
+	process.proxyStarters = routes.proxyStarters
 	coreCount := cmp.Or(c.config.NodeCoreCount, computeFairCoreCount(runtime.GOMAXPROCS(0), c.config.NodeCount))
 	process.environment = append(process.environment, fmt.Sprintf("GOMAXPROCS=%d", coreCount), "RSFU_STATE_DIRECTORY="+c.config.Directory)
 	if c.config.ZoneCount > 0 {
 		// Unlike a flag, the variable is ignored by a release without zones.
-		process.environment = append(process.environment, fmt.Sprintf("RSFU_ZONE=zone-%d", index*c.config.ZoneCount/c.config.NodeCount))
+		process.environment = append(process.environment, fmt.Sprintf("RSFU_ZONE=zone-%d", index*c.config.ZoneCount*max(c.config.Regions.Count, 1)/c.config.NodeCount))
+	}
+	region := ""
+	if c.config.Regions.Count > 0 {
+		region = layout.FormatRegion(c.config.Regions.GetNodeRegion(index, c.config.NodeCount))
+		process.environment = append(process.environment, "RSFU_REGION="+region)
 	}
 	return &Node{
 		Process:     process,
+		Region:      region,
 		URL:         "ws://" + addresses.client,
 		PeerAddress: addresses.peer,
 		AdminURL:    "http://" + adminAddress,

@@ -28,9 +28,10 @@ type Process struct {
 	// LogPath receives the standard output and error of every run.
 	LogPath string
 
-	environment []string
-	arguments   []string
-	isReady     func(context.Context) bool
+	environment   []string
+	arguments     []string
+	isReady       func(context.Context) bool
+	proxyStarters []proxyStarter
 
 	mutex  sync.Mutex
 	binary string
@@ -44,11 +45,12 @@ type Process struct {
 
 // processRun is one run of a Process, whose mutex guards it.
 type processRun struct {
-	command    *exec.Cmd
-	paused     bool
-	killed     bool
-	terminated bool
-	cpuTime    time.Duration
+	command      *exec.Cmd
+	closeProxies func()
+	paused       bool
+	killed       bool
+	terminated   bool
+	cpuTime      time.Duration
 	// exited is closed after exitError has been set.
 	exited chan struct{}
 	// exitError is nil after a kill, or after a clean exit on SIGTERM.
@@ -123,9 +125,13 @@ func (p *Process) launchRun() (*processRun, error) {
 	command.Env = p.environment
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, newProcessAttributes()
 	run := &processRun{command: command, exited: make(chan struct{})}
+	if run.closeProxies, err = startProxies(p.proxyStarters); err != nil {
+		return nil, err
+	}
 	started := make(chan error)
 	go p.superviseRun(run, started)
 	if err := <-started; err != nil {
+		run.closeProxies()
 		return nil, err
 	}
 	p.current = run
@@ -147,6 +153,7 @@ func (p *Process) superviseRun(run *processRun, started chan<- error) {
 func (p *Process) recordExit(run *processRun, succeeded bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	run.closeProxies()
 	state := run.command.ProcessState
 	p.finishedCPUTime += state.UserTime() + state.SystemTime()
 	if expected := run.killed || (run.terminated && succeeded); !expected {

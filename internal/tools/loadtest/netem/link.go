@@ -36,6 +36,9 @@ type GateFinder func(network, address string) *Gate
 // Link is one client's access network. Blocking its Gate disconnects the client.
 type Link struct {
 	Gate
+	// FindAddedRTT, if it is set before the first Dial, returns what the distance to the host behind a gate adds to Profile.RTT.
+	FindAddedRTT func(destination *Gate) time.Duration
+
 	profile          Profile
 	loop             *eventloop.Loop
 	isPerfect        bool
@@ -128,14 +131,19 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 		return nil, &net.OpError{Op: "dial", Net: network, Err: syscall.ENETUNREACH}
 	}
 	destination, shared := l.findGate(network, address), path{&current.filter}
+	var addedRTT time.Duration
 	if destination == nil {
 		destination = &Gate{}
 	} else {
+		if l.FindAddedRTT != nil {
+			addedRTT = l.FindAddedRTT(destination)
+		}
 		shared = append(shared, l.getDestinationFilter(destination))
 	}
 	route := append(path{&l.Outgoing, &destination.Incoming}, shared...)
+	shapers := shaperPair{l.uplink.addDelay(addedRTT / 2), l.downlink.addDelay(addedRTT / 2)}
 	if strings.HasPrefix(network, "tcp") {
-		return l.dialStream(ctx, network, address, route)
+		return l.dialStream(ctx, network, address, route, shapers)
 	}
 	socket, err := current.dialDatagram(ctx, network, address)
 	if err != nil {
@@ -145,10 +153,10 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 		remoteLink: &destination.Outgoing,
 		writeRoute: append(route, &current.datagramFilter), readRoute: append(path{&l.Incoming, &destination.Outgoing, &current.datagramFilter}, shared...),
 	}
-	if l.isPerfect {
+	if l.isPerfect && addedRTT == 0 {
 		return &gatedDatagramConn{socket.(datagramConn), udp.NewArrivalReader(socket), filters}, nil
 	}
-	shaped, err := newShapedDatagramConn(l, socket.(datagramConn), filters)
+	shaped, err := newShapedDatagramConn(l, socket.(datagramConn), filters, shapers)
 	if err != nil {
 		return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 	}
@@ -159,8 +167,8 @@ func (l *Link) Dial(ctx context.Context, network, address string) (net.Conn, err
 }
 
 // dialStream spends the handshake's round trip before it connects, so a refusal takes one too.
-func (l *Link) dialStream(ctx context.Context, network, address string, route path) (net.Conn, error) {
-	for _, direction := range []*shaper{l.uplink, l.downlink} {
+func (l *Link) dialStream(ctx context.Context, network, address string, route path, shapers shaperPair) (net.Conn, error) {
+	for _, direction := range []*shaper{shapers.uplink, shapers.downlink} {
 		if err := waitForArrival(ctx, direction.scheduleSegment(time.Now(), 0), route, direction); err != nil {
 			return nil, &net.OpError{Op: "dial", Net: network, Err: err}
 		}
@@ -169,8 +177,8 @@ func (l *Link) dialStream(ctx context.Context, network, address string, route pa
 	if err != nil {
 		return nil, err
 	}
-	if l.isPerfect {
+	if l.isPerfect && shapers.uplink.delay == 0 {
 		return newGatedStreamConn(l.lifetime, socket, route), nil
 	}
-	return newShapedStreamConn(l, socket.(*net.TCPConn), route), nil
+	return newShapedStreamConn(l, socket.(*net.TCPConn), route, shapers), nil
 }

@@ -5,15 +5,16 @@ import (
 	"context"
 	"errors"
 	"net"
+	"time"
 )
 
 // maxListenAttempts bounds the search for a port number that is free for both TCP and UDP.
 const maxListenAttempts = 20
 
-// listenOnFreePort returns a UDP socket with the address of listener, or nil unless needsSocket is true.
-func listenOnFreePort(needsSocket bool) (listener net.Listener, socket net.PacketConn, err error) {
+// listenOnPort returns a UDP socket with the address of listener, or nil unless needsSocket is true.
+func listenOnPort(address string, needsSocket bool) (listener net.Listener, socket net.PacketConn, err error) {
 	for range maxListenAttempts {
-		if listener, err = net.Listen("tcp", "127.0.0.1:0"); err != nil || !needsSocket {
+		if listener, err = net.Listen("tcp", address); err != nil || !needsSocket {
 			return listener, nil, err
 		}
 		if socket, err = net.ListenPacket("udp", listener.Addr().String()); err == nil {
@@ -36,13 +37,14 @@ func (p *Proxy) relayDatagrams(ctx context.Context, socket net.PacketConn) {
 		if err != nil {
 			return
 		}
-		route := path{&p.config.Gate.Incoming}
 		source, _, _ := bytes.Cut(buffer[:size], []byte("\n"))
-		if gate := p.config.SourceGates[string(source)]; gate != nil {
-			route = append(route, &gate.Outgoing)
-		}
-		if route.isOpen() {
+		switch route, distantRTT := p.findRoute(string(source)); {
+		case !route.isOpen():
+		case distantRTT == 0:
 			_, _ = socket.WriteTo(buffer[:size], target)
+		default:
+			delayed := bytes.Clone(buffer[:size])
+			time.AfterFunc(distantRTT/2, func() { _, _ = socket.WriteTo(delayed, target) })
 		}
 	}
 }

@@ -53,7 +53,7 @@ type (
 )
 
 // newShapedDatagramConn closes conn, and continues with a duplicate of its descriptor.
-func newShapedDatagramConn(link *Link, conn datagramConn, route datagramRoute) (*shapedDatagramConn, error) {
+func newShapedDatagramConn(link *Link, conn datagramConn, route datagramRoute, shapers shaperPair) (*shapedDatagramConn, error) {
 	defer conn.Close()
 	socket, err := duplicateSocket(conn)
 	if err != nil {
@@ -62,11 +62,11 @@ func newShapedDatagramConn(link *Link, conn datagramConn, route datagramRoute) (
 	c := &shapedDatagramConn{
 		datagramRoute: route, loop: link.loop, localAddr: conn.LocalAddr(), remoteAddr: conn.RemoteAddr(), socket: socket,
 		readDeadline: deadline.New(), readable: make(chan struct{}, 1), closed: make(chan struct{}),
-		outbound: delayQueue{shaper: link.uplink}, inbound: delayQueue{shaper: link.downlink}, polledAt: time.Now(),
+		outbound: delayQueue{shaper: shapers.uplink}, inbound: delayQueue{shaper: shapers.downlink}, polledAt: time.Now(),
 	}
 	// The sockets behind a rate limit share its queue, so they must enter it in the order of their arrival.
 	if link.profile.DownKbps == 0 && !link.profile.IsRateVariable {
-		c.pollInterval = min(link.downlink.delay-pollMargin, maxPollInterval)
+		c.pollInterval = min(shapers.downlink.delay-pollMargin, maxPollInterval)
 	}
 	c.loop.Schedule((*pollTask)(c), c.polledAt)
 	return c, nil

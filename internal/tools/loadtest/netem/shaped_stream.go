@@ -42,9 +42,9 @@ type shapedStreamConn struct {
 
 var streamBufferPool = sync.Pool{New: func() any { return new([streamReadBytes]byte) }}
 
-func newShapedStreamConn(link *Link, socket *net.TCPConn, route path) *shapedStreamConn {
+func newShapedStreamConn(link *Link, socket *net.TCPConn, route path, shapers shaperPair) *shapedStreamConn {
 	c := &shapedStreamConn{
-		socket: socket, route: route, uplink: link.uplink, downlink: link.downlink, closed: make(chan struct{}),
+		socket: socket, route: route, uplink: shapers.uplink, downlink: shapers.downlink, closed: make(chan struct{}),
 		inbound: make(chan *segment, maxQueuedSegments), outbound: make(chan *segment, maxQueuedSegments),
 		readDeadline: deadline.New(), writeDeadline: deadline.New(), readTimer: time.NewTimer(0),
 	}

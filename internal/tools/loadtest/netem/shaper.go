@@ -20,11 +20,14 @@ const (
 )
 
 // shaper computes arrival times for one direction of a link. All the link's sockets share it.
-// The zero value delivers at once.
 type shaper struct {
 	delay, jitter time.Duration
 	loss          float64
+	*transmitter
+}
 
+// transmitter is the state that the shapers for all destinations share.
+type transmitter struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	// rateLimits are in kbps. The lowest applies.
@@ -36,13 +39,28 @@ type shaper struct {
 func newShaper(profile Profile, kbps float64, random *rand.Rand) *shaper {
 	s := &shaper{
 		delay: profile.RTT / 2, jitter: profile.Jitter / 2, loss: profile.Loss,
-		random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64())),
+		transmitter: &transmitter{random: rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))},
 	}
 	if kbps > 0 {
 		s.rateLimits = []float64{kbps}
 	}
 	return s
 }
+
+// newDelayShaper returns a shaper without jitter, loss or a rate limit.
+func newDelayShaper(delay time.Duration) *shaper {
+	return &shaper{delay: delay, transmitter: &transmitter{}}
+}
+
+// addDelay returns a shaper for a more distant destination. It shares the rate limit of s.
+func (s *shaper) addDelay(delay time.Duration) *shaper {
+	distant := *s
+	distant.delay += delay
+	return &distant
+}
+
+// shaperPair has both directions between a client and one destination.
+type shaperPair struct{ uplink, downlink *shaper }
 
 func (s *shaper) addRateLimit(kbps float64) (remove func()) {
 	s.mutex.Lock()

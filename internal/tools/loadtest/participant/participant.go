@@ -31,7 +31,9 @@ type Environment struct {
 	// NodeNames are the nodes' names by index.
 	NodeNames []string
 	FindGate  netem.GateFinder
-	Recorder  *history.Recorder
+	// FindRegion returns the index of the region behind a result of FindGate.
+	FindRegion func(*netem.Gate) int
+	Recorder   *history.Recorder
 	// PacketCount counts the packets that the participants receive.
 	PacketCount *atomic.Uint64
 	// NewRandom returns an independent generator for each purpose.
@@ -69,6 +71,9 @@ func New(plan scenario.Participant, environment *Environment) *Participant {
 		remoteTracksChanged: make(chan struct{}, 1), publications: map[protocol.TrackKind]*publication{},
 	}
 	p.link = netem.NewLink(newLinkProfile(plan), p.newRandom("link"), environment.FindGate)
+	if addedRTTs := plan.Group.AddedRTTs; len(addedRTTs) > 0 {
+		p.link.FindAddedRTT = func(gate *netem.Gate) time.Duration { return addedRTTs[environment.FindRegion(gate)] }
+	}
 	p.assemblers.byTrackID = map[string]*synthetic.FrameAssembler{}
 	p.subscriptions = newSubscriptionSet(plan, p.newRandom("subscriptions"))
 	p.trackRandom = p.newRandom("tracks")
@@ -116,7 +121,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 	p.record = p.environment.Recorder.AddClient(p.Plan.Room, history.ClientInfo{
 		Identity: p.Plan.Identity, Group: p.Plan.Group.Name, Observer: p.Plan.IsObserver,
 		Lossy: network.IsLossy() || p.Plan.IsRateLimited, LosslessWhenQuiet: !network.IsLossy() && p.Plan.IsRateLimited,
-		RTT: network.RTT + network.Jitter, PinnedIdentity: p.Plan.PinnedIdentity, ExceedsNode: p.Plan.Group.ExceedsNode,
+		RTT: p.Plan.GetMaxRTT() + network.Jitter, PinnedIdentity: p.Plan.PinnedIdentity, ExceedsNode: p.Plan.Group.ExceedsNode,
 		Attributes: p.getChatSettings().GetTokenAttributes(),
 	})
 	if kbps := p.link.GetDownlinkKbps(); kbps > 0 {
@@ -142,7 +147,7 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 func (p *Participant) signToken() (string, error) {
 	claims := auth.Claims{
 		Room: p.Plan.Room, Identity: p.Plan.Identity, Grants: protocol.Grants{Publish: p.Plan.Kinds, Subscribe: true, Send: []string{protocol.AnyTopic}},
-		ExpiresAt: time.Now().Add(p.environment.TokenLifetime),
+		ExpiresAt: time.Now().Add(p.environment.TokenLifetime), Region: p.Plan.Group.Region,
 	}
 	claims.Attributes, claims.Grants.Attributes = p.getChatSettings().GetTokenAttributes(), p.getChatSettings().GetAttributeGrants()
 	if index := p.Plan.Group.Node; index != scenario.AnyNode {

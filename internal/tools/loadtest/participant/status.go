@@ -85,7 +85,7 @@ func (p *Participant) CheckSettled(since history.Time) error {
 		return errors.New("it is not connected")
 	case status.pendingCallCount > 0:
 		return fmt.Errorf("%d calls are pending", status.pendingCallCount)
-	case status.isNegotiating || time.Since(status.updatedAt) < minIdleTime+p.Plan.Network.RTT:
+	case status.isNegotiating || time.Since(status.updatedAt) < minIdleTime+p.Plan.GetMaxRTT():
 		return fmt.Errorf("signaling is active at sequence %d", status.sequence)
 	default:
 		return p.checkRoster(session.Participants(), status.pausedTrackIDs, since)

@@ -26,7 +26,7 @@ type cluster struct {
 func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory string, shared *worker.SharedState) (*cluster, error) {
 	router := newRouter(s.Cluster.NodeCount, s.ExpandEvents(), shared.ClientGates[:])
 	config := localcluster.Config{
-		Binary: binary, Directory: directory, Router: router,
+		Binary: binary, Directory: directory, Router: router, Regions: s.Cluster.Regions,
 		NodeCount: s.Cluster.NodeCount, StoreMemberCount: s.Cluster.StoreMemberCount, NodeCoreCount: s.Cluster.NodeCoreCount, ZoneCount: s.Cluster.ZoneCount,
 	}
 	if capacity := s.Cluster.NodeCapacity; capacity != 0 {
@@ -75,7 +75,7 @@ func (c *cluster) describeTarget() worker.Target {
 	description := worker.Target{URLs: c.URLs(), KeyPath: c.KeyPath, StoreEndpoints: c.StoreEndpoints()}
 	for _, node := range c.nodes {
 		description.NodeNames = append(description.NodeNames, node.name)
-		if c.router.gates[scenario.SideClients] != nil {
+		if c.router.gates[scenario.SideClients] != nil || c.Nodes[0].Region != "" {
 			description.NodeLogPaths = append(description.NodeLogPaths, node.logPath)
 		}
 	}

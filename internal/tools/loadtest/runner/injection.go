@@ -49,6 +49,8 @@ func (i *injection) execute() error {
 	case scenario.PauseStoreMember:
 		i.pauseMembers(i.selectMembers())
 		return nil
+	case scenario.KillRegion, scenario.PauseRegion, scenario.PartitionRegion:
+		return i.applyToRegion()
 	case scenario.SwitchNetwork, scenario.DisconnectClients:
 		return i.applyToParticipants(fmt.Sprintf("offline for %s", max(i.Gap, i.For)))
 	case scenario.BlockNode:

@@ -28,7 +28,7 @@ func (r *Remote) checkScenario(s *scenario.Scenario) error {
 		if r.HasExternalFaults && event.Node < 0 {
 			return fmt.Errorf("%s at %s selects its node when it fires, expected an index for an external fault", event.Action, event.At)
 		}
-		if !r.HasExternalFaults && !event.Action.IsClientAction() {
+		if !r.HasExternalFaults && !event.Action.IsClientAction() || event.Action.IsRegionAction() {
 			return fmt.Errorf("%s at %s needs control over the cluster's processes, which a run against a running cluster does not have", event.Action, event.At)
 		}
 	}

@@ -107,6 +107,8 @@ func (c *Cluster) parse(v value) {
 	v.parseFields(
 		optional("nodes", func(v value) { c.NodeCount = v.parseInteger(1, MaxNodes) }),
 		optional("zones", func(v value) { c.ZoneCount = v.parseInteger(1, MaxNodes) }),
+		optional("regions", c.parseRegionCount),
+		optional("region_rtt", c.parseRegionRTT),
 		optional("store_members", func(v value) { c.StoreMemberCount = v.parseInteger(1, MaxStoreMembers) }),
 		optional("node_cores", func(v value) { c.NodeCoreCount = v.parseInteger(1, maxNodeCores) }),
 		optional("node_capacity", func(v value) { c.NodeCapacity = v.parseInteger(1, math.MaxInt32) }),
@@ -176,6 +178,8 @@ func (g *Group) parse(v value, s *Scenario) {
 		optional("count", func(v value) { g.RoomCount = v.parseInteger(1, MaxParticipants) }),
 		required("size", g.parseSize),
 		optional("node", func(v value) { g.Node = v.parseInteger(0, s.Cluster.NodeCount-1) }),
+		optional("region", func(v value) { g.parseRegion(v, s.Cluster) }),
+		optional("added_rtts", func(v value) { g.parseAddedRTTs(v, s.Cluster) }),
 		optional("start_at", func(v value) { startAt, g.StartAt = v.parseDuration(0, s.Duration), &startAt }),
 		optional("join_over", func(v value) { g.JoinOver = v.parseDuration(0, MaxDuration) }),
 		optional("end_at", func(v value) { g.EndAt = new(v.parseDuration(startAt, s.Duration)) }),

@@ -40,6 +40,9 @@ var actionKeys = map[Action]struct{ required, optional []string }{
 	LimitBandwidth:    {[]string{"fraction", "down_kbps", "for"}, []string{"rooms", "over", "switch"}},
 	StarveClients:     {[]string{"rooms", "for", "cores"}, nil},
 	BlockNode:         {[]string{"node", "fraction", "for"}, []string{"rooms", "over"}},
+	KillRegion:        {[]string{"region"}, []string{"restart_after"}},
+	PauseRegion:       {[]string{"region", "for"}, nil},
+	PartitionRegion:   {[]string{"region", "for"}, nil},
 	RandomFaults:      {[]string{"for", "mean_interval"}, []string{"actions"}},
 }
 
@@ -68,12 +71,12 @@ func (s *Scenario) parseEvent(v value) Event {
 		v.failf("key action is required")
 		return Event{}
 	}
-	event := Event{Action: parseChoice(action, append(slices.Clone(basicActions), StarveNode, LimitNodeLink, LimitBandwidth, StarveClients, BlockNode, RandomFaults))}
+	event := Event{Action: parseChoice(action, slices.Concat(basicActions, []Action{StarveNode, LimitNodeLink, LimitBandwidth, StarveClients, BlockNode, RandomFaults}, regionActions))}
 	event.Notify = event.Action == SwitchNetwork
 	if event.Action == StarveClients {
 		event.Fraction = 1
 	}
-	if event.Action == KillNode || event.Action == KillStoreMember {
+	if event.Action == KillNode || event.Action == KillStoreMember || event.Action == KillRegion {
 		event.RestartAfter = MaxDuration
 	}
 	parsers := s.newParameterParsers(&event)
@@ -94,9 +97,13 @@ func (s *Scenario) newParameterParsers(e *Event) map[string]func(value) {
 		memberKeywords["all"] = AllMembers
 	}
 	return map[string]func(value){
-		"at":            func(v value) { e.At = v.parseDuration(0, s.Duration) },
-		"node":          func(v value) { e.Node, e.Room = s.parseNodeSelector(v) },
-		"member":        func(v value) { e.Member = v.parseIndex(s.Cluster.StoreMemberCount, memberKeywords) },
+		"at":     func(v value) { e.At = v.parseDuration(0, s.Duration) },
+		"node":   func(v value) { e.Node, e.Room = s.parseNodeSelector(v) },
+		"member": func(v value) { e.Member = v.parseIndex(s.Cluster.StoreMemberCount, memberKeywords) },
+		"region": func(v value) {
+			s.Cluster.requireRegions(v)
+			e.Region = v.parseIndex(s.Cluster.Regions.Count, memberKeywords)
+		},
 		"restart_after": func(v value) { e.RestartAfter = v.parseDuration(0, MaxDuration) },
 		"for":           func(v value) { e.For = v.parseDuration(0, MaxDuration) },
 		"cycle":         e.Cycle.parse,

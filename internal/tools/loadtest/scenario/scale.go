@@ -9,7 +9,7 @@ import (
 // ScaleTo changes the cluster to nodeCount nodes and keeps the participants per node, by changing the
 // number of rooms in the groups that name no node. After an error, s is unchanged.
 func (s *Scenario) ScaleTo(nodeCount int) error {
-	if minCount := s.CountReferencedNodes(); nodeCount < max(minCount, 1) || nodeCount > MaxNodes {
+	if minCount := max(s.CountReferencedNodes(), s.Cluster.Regions.Count); nodeCount < max(minCount, 1) || nodeCount > MaxNodes {
 		return fmt.Errorf("node count is %d, expected %d to %d for this scenario", nodeCount, max(minCount, 1), MaxNodes)
 	}
 	var totalCount, placedCount float64

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/layout"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -41,6 +42,7 @@ type Cluster struct {
 	StoreMemberCount int
 	// ZoneCount is 0 for nodes without a zone.
 	ZoneCount int
+	Regions   layout.Regions
 	// NodeCoreCount and NodeCapacity are each node's GOMAXPROCS and --capacity, or 0 for the default.
 	NodeCoreCount, NodeCapacity int
 	FsyncDelay                  FsyncDelay
@@ -96,6 +98,10 @@ type Group struct {
 	MinSize, MaxSize int
 	// Node is the index of the initial owner, or AnyNode.
 	Node int
+	// Region is the name that the tokens carry, or empty.
+	Region string
+	// AddedRTTs, unless it is empty, has what the distance to each region adds to Network.RTT.
+	AddedRTTs []time.Duration
 	// StartAt is the offset of the first join in the measured phase. With nil, the group joins
 	// before that phase.
 	StartAt *time.Duration
@@ -229,6 +235,8 @@ type Event struct {
 	Room string
 	// Member is an index, LeaderMember or AllMembers.
 	Member int
+	// Region is an index, or LeaderMember for the region of that member.
+	Region int
 	// RestartAfter is the time from the exit to the next start. It is MaxDuration for a process
 	// that stays dead until the measured phase ends.
 	RestartAfter time.Duration

@@ -106,6 +106,7 @@ func (s *service) Configure(setup Setup, _ *none) error {
 	s.environment = &participant.Environment{
 		URLs: s.target.URLs, TLS: tlsConfig, Signer: signer, TokenLifetime: tokenLifetime + setup.Scenario.FindLongestFault(),
 		NodeNames: s.target.NodeNames, FindGate: s.target.newGateFinder(shared), Recorder: s.recorder,
+		FindRegion:  shared.newRegionFinder(setup.Scenario.Cluster),
 		PacketCount: &shared.workers[setup.Index].packetCount, NewRandom: setup.Scenario.NewRandom,
 	}
 	s.participants = map[int]*participant.Participant{}

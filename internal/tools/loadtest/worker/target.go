@@ -14,6 +14,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/nodelog"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 )
 
 // Target is the cluster as its clients see it.
@@ -71,6 +72,15 @@ func (t Target) openStore(ctx context.Context) (*etcdstore.Store, error) {
 		return nil, fmt.Errorf("open store %s for the audit: %w", strings.Join(t.StoreEndpoints, ","), err)
 	}
 	return etcd, nil
+}
+
+// newRegionFinder returns a function that takes one of ClientGates, and returns the index of its node's region.
+func (s *SharedState) newRegionFinder(cluster scenario.Cluster) func(*netem.Gate) int {
+	regions := map[*netem.Gate]int{}
+	for index := range cluster.NodeCount {
+		regions[&s.ClientGates[index]] = cluster.Regions.GetNodeRegion(index, cluster.NodeCount)
+	}
+	return func(gate *netem.Gate) int { return regions[gate] }
 }
 
 // newGateFinder covers the nodes' signaling and media addresses. It sees every dial, and counts those of TCP.
