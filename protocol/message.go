@@ -171,6 +171,8 @@ type Welcome struct {
 	RelayURL string `json:"relay_url,omitempty"`
 	// FallbackURLs are other nodes, in the order in which the room's clients try them.
 	FallbackURLs []string `json:"fallback_urls,omitempty"`
+	// RecoveryURL, if set, is the one of them in another region at which the room continues if both of its replicas fail.
+	RecoveryURL string `json:"recovery_url,omitempty"`
 	// Link and Activation are as in Heartbeat.
 	Link       *Link      `json:"link,omitzero"`
 	Activation Activation `json:"activation,omitzero"`
@@ -243,8 +245,9 @@ type Heartbeat struct {
 	Degraded bool `json:"degraded,omitzero"`
 	// SearchURL, with Degraded, is a node that the owner cannot call. The client asks only that node, even if it has media.
 	SearchURL string `json:"search_url,omitempty"`
-	// FallbackURLs, if not empty, replace those of the Welcome.
+	// FallbackURLs and RecoveryURL, if not empty, replace those of the Welcome.
 	FallbackURLs []string `json:"fallback_urls,omitempty"`
+	RecoveryURL  string   `json:"recovery_url,omitempty"`
 	// Link, if set, replaces the previous one.
 	Link *Link `json:"link,omitzero"`
 	// Capabilities, if not empty, replace those of the Welcome.

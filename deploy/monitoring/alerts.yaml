@@ -30,6 +30,19 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The other nodes could not carry the rooms of the zone {{ $labels.node_zone }}. Add a node elsewhere."}
+      - alert: RsfuNoRegionFailoverCapacity
+        expr: |
+          sum by (node_region) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_region) rsfu_node_info{node_region!=""})
+            < scalar(sum(rsfu_capacity * rsfu_ready))
+            > scalar(sum(rsfu_capacity * rsfu_ready) - sum(rsfu_load))
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The other regions could not carry the rooms of {{ $labels.node_region }}. Add nodes there."}
+      - alert: RsfuRoomsDisplaced
+        expr: sum(rsfu_displaced_rooms) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} rooms run outside their home region. That region is lost or full, or their tokens name an unknown one."}
       - alert: RsfuNoHostFailoverCapacity
         expr: |
           sum by (node_host) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_host) rsfu_node_info{node_host!=""})

@@ -83,6 +83,28 @@ tests:
           - {labels: '{alertname="RsfuCertificateExpiring"}', value: 1}
           - {labels: '{alertname="RsfuReloadFailing"}', value: 1}
 
+  - name: a load that does not survive a region, and rooms that do not return
+    interval: 1m
+    input_series:
+      - {series: 'rsfu_ready{instance="a"}', values: 1x20}
+      - {series: 'rsfu_capacity{instance="a"}', values: 100x20}
+      - {series: 'rsfu_node_info{instance="a", node_region="large"}', values: 1x20}
+      - {series: 'rsfu_ready{instance="b"}', values: 1x20}
+      - {series: 'rsfu_capacity{instance="b"}', values: 100x20}
+      - {series: 'rsfu_node_info{instance="b", node_region="large", node_host="b"}', values: 1x20}
+      - {series: 'rsfu_ready{instance="c"}', values: 1x20}
+      - {series: 'rsfu_capacity{instance="c"}', values: 100x20}
+      - {series: 'rsfu_node_info{instance="c", node_region="small", node_host="c"}', values: 1x20}
+      - {series: 'rsfu_load{instance="a"}', values: 100x7 101x12}
+      - {series: 'rsfu_displaced_rooms{instance="a"}', values: 0x2 3x17}
+    promql_expr_test:
+      - {expr: *firing, eval_time: 7m, exp_samples: []}
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RsfuNoRegionFailoverCapacity"}', value: 1}
+          - {labels: '{alertname="RsfuRoomsDisplaced"}', value: 1}
+
   - name: a load that survives a node but not its host or zone
     interval: 1m
     input_series:

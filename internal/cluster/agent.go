@@ -15,6 +15,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/cluster/permit"
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
@@ -58,7 +59,7 @@ type Agent struct {
 	// peers are the other nodes that can take rooms, sorted by incarnation.
 	peers      []*nodeEntry
 	peersByURL map[string]*nodeEntry
-	// partners are the peers from which standbys are drawn.
+	// partners are the peers from which standbys and recovery nodes are drawn.
 	partners            []*nodeEntry
 	record              poll // writes of the node's own record
 	writtenRecord       store.NodeRecord
@@ -71,6 +72,7 @@ type Agent struct {
 	failures map[string]roomFailure
 	suspects map[string]*suspect // by incarnation
 	relays   relayState
+	regions  regionState
 	// canceledJoins are refused if they arrive late.
 	canceledJoins canceledJoins
 	// replicas are indexed by room. pendingReplicas are those that advanceReplicas must visit.
@@ -124,7 +126,7 @@ func New(config Config) *Agent {
 		meter:   capacity.NewMeter(capacity.Limits{Capacity: config.Capacity, LinkPacketRate: config.LinkPacketRate, LinkBitrate: config.LinkBitrate}),
 		planner: planner.New(), joins: capacity.NewJoinPacer(), links: newLinkPacer(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
 		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
-		failures: map[string]roomFailure{}, relays: newRelayState(config.MediaAddresses),
+		failures: map[string]roomFailure{}, relays: newRelayState(config.MediaAddresses), regions: regionState{Regions: placement.NewRegions(config.Region)},
 		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
 		permit:        permit.New(), unreported: unreportedSessions{}, reports: reportState{published: map[string][]WaitingRoom{}},
 	}
@@ -141,6 +143,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	a.renewLease()
 	a.recordStoreOutage()
 	if a.directory.isLoaded() {
+		a.advanceRegions()
 		a.exchangeReports()
 		a.publishRecord()
 		a.sweepOrphans()
@@ -184,6 +187,8 @@ type Status struct {
 	Participants int64 `json:"participants"`
 	Load         int64 `json:"load"`
 	Capacity     int64 `json:"capacity"`
+	// DisplacedRooms is the number of rooms with another home region.
+	DisplacedRooms int64 `json:"displaced_rooms"`
 }
 
 // Status returns the agent's current state.
@@ -191,6 +196,7 @@ func (a *Agent) Status() Status {
 	return Status{
 		Ready: a.IsReady(), Draining: a.drain.active, Overloaded: a.overloaded, Stalling: a.isStalling(),
 		Rooms: int64(len(a.running) + a.countForwardingRetirees()), Participants: int64(a.participantCount), Load: a.load, Capacity: a.meter.GetCapacity(),
+		DisplacedRooms: a.regions.displacedRoomCount,
 	}
 }
 

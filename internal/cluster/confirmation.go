@@ -114,7 +114,11 @@ func (a *Agent) answerConfirmations() {
 // awaitFollowers returns the names of the nodes that have to act before the current epoch enforces held.
 func (a *Agent) awaitFollowers(running *runningRoom, held heldConfirmation) (names []string) {
 	names = a.pollFollowers(running, held.ConfirmRoom)
-	if running.hasLostFollower || len(names) > 0 && a.uptime-held.arrivedAt >= followerTimeout {
+	timeout := followerTimeout
+	for _, f := range running.followers {
+		timeout = max(timeout, followerTimeout+a.regions.getCallDelay(a.directory.nodes[f.target.node.Incarnation]))
+	}
+	if running.hasLostFollower || len(names) > 0 && a.uptime-held.arrivedAt >= timeout {
 		// The next epoch must not wait for the same node again.
 		for _, f := range running.followers {
 			f.target.delaysConfirmation = true

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -24,7 +25,7 @@ func (a *Agent) searchForClaimer() {
 		return
 	}
 	a.nextClaimerSearchAt = a.uptime + sweepInterval
-	peer := a.peers[(hashString(a.self.Incarnation)+uint64(a.uptime/sweepInterval))%uint64(len(a.peers))].Node
+	peer := a.peers[(placement.Hash(a.self.Incarnation)+uint64(a.uptime/sweepInterval))%uint64(len(a.peers))].Node
 	if a.hasDegradedTimedOut() && len(a.running) > 0 {
 		a.getFeedTarget(peer).isPollDue = true
 		for _, target := range a.feedTargets {

@@ -83,7 +83,7 @@ func (a *Agent) assignDrainTargets() {
 	if len(rooms) == 0 {
 		return
 	}
-	peerLoad, peerCapacity := sumLoadAndCapacity(a.peers)
+	peerLoad, peerCapacity := sumLoadAndCapacity(preferNodes(a.peers, a.regions.isLocal))
 	plan := drainPlan{addedLoad: map[*nodeEntry]int64{}, meanUtilization: float64(peerLoad+a.load) / float64(max(peerCapacity, 1))}
 	for _, running := range rooms {
 		if len(a.peers) == 0 {
@@ -139,6 +139,7 @@ func (a *Agent) assignDrainTarget(running *runningRoom, plan drainPlan) {
 	}
 	keepsMediaOnlyClients := func(node *nodeEntry) bool { return running.isOnlyTargetOfBlockedPage(node.Node) }
 	nodes := preferNodes(a.peers, a.leases.isCurrent, a.matchBestRejectedTarget(running), isUntried, keepsMediaOnlyClients, isNotStalling, func(node *nodeEntry) bool { return !node.Overloaded })
+	nodes = a.preferNearbyNodes(nodes, running, func(node *nodeEntry) bool { return node.hasCapacityFor(plan.addedLoad[node] + running.load) })
 	if balanced := filterNodes(nodes, func(node *nodeEntry) bool { return plan.staysBalanced(node, running.load) }); len(balanced) > 0 {
 		nodes = preferNodes(balanced, a.hasNewerVersion, a.hasStartedRecently, func(node *nodeEntry) bool { return node.URL == running.standbyURL })
 	}

@@ -93,7 +93,7 @@ func (a *Agent) addToShare(url string, load int64) {
 }
 
 // listFallbackURLs returns the nodes at which the clients of a room resume if this one fails. They all
-// try the same one first, so that it claims the room and nobody is redirected.
+// try the same one first, so that it claims the room and nobody is redirected. The second is the room's recovery node, if it has one.
 // The previous fallbacks stay, so a change of the node set costs work only in the rooms that it concerns.
 func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 	addURL := func(url string) {
@@ -102,11 +102,14 @@ func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 		}
 	}
 	addURL(running.standbyURL)
+	addURL(running.recoveryURL)
 	for _, url := range running.status.FallbackURLs {
-		addURL(url)
+		if node := a.peersByURL[url]; node != nil && a.regions.isLocal(node) {
+			addURL(url)
+		}
 	}
 	if len(urls) < fallbackCount {
-		for _, node := range selectFirst(a.peers, fallbackCount, orderByHash(running.id.Name)) {
+		for _, node := range selectFirst(preferNodes(a.peers, a.regions.isLocal), fallbackCount, orderByHash(running.id.Name)) {
 			addURL(node.URL)
 		}
 	}
@@ -132,11 +135,11 @@ func (a *Agent) publishStatus() {
 func (a *Agent) sendStatus(running *runningRoom) {
 	a.updateStandby(running)
 	status := replica.Status{Degraded: a.degraded, MayHaveUnseenClients: a.mayHaveUnseenClients, FallbackURLs: a.listFallbackURLs(running)}
-	status.IsIsolated, status.SearchURL = a.isolation.isIsolated, a.isolation.searchURL
+	status.IsIsolated, status.SearchURL, status.RecoveryURL = a.isolation.isIsolated, a.isolation.searchURL, running.recoveryURL
 	status.StandbyURL, status.AwaitsReports = running.standby.getLinkURL(), a.reports.notices.defersExpiry
 	if previous := running.status; status.Degraded != previous.Degraded || status.MayHaveUnseenClients != previous.MayHaveUnseenClients ||
 		status.AwaitsReports != previous.AwaitsReports || status.IsIsolated != previous.IsIsolated || status.SearchURL != previous.SearchURL ||
-		status.StandbyURL != previous.StandbyURL || !slices.Equal(status.FallbackURLs, previous.FallbackURLs) {
+		status.StandbyURL != previous.StandbyURL || status.RecoveryURL != previous.RecoveryURL || !slices.Equal(status.FallbackURLs, previous.FallbackURLs) {
 		running.status = status
 		a.emit(SendToRoom{Room: running.id.Name, Input: status})
 	}

@@ -43,6 +43,8 @@ type FeedRoom struct {
 	// Number counts the standbys that the owner has named under its epoch. 0 releases the receiver.
 	Number uint64         `json:"number"`
 	Follow replica.Follow `json:"follow"`
+	// HomeRegion is that of the owner record.
+	HomeRegion string `json:"home_region,omitzero"`
 	// Load is the room's. A node of 0.3.0 sends none.
 	Load int64 `json:"load,omitzero"`
 	// IsReversal stops the standby of Number if it has activated. An owner without the store cannot start a new epoch instead.
@@ -202,7 +204,7 @@ func (input FeedResult) applyTo(a *Agent) {
 		return
 	}
 	target.call.nextAt = 0
-	a.links.recordFeedDuration(a.uptime - target.sentAt)
+	a.links.recordFeedDuration(a.getFeedDelay(target))
 	for index, follower := range sent {
 		if target.followers[follower.room.id.Name] == follower {
 			a.recordProgress(follower, input.Reply.Rooms[index])

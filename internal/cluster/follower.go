@@ -70,7 +70,7 @@ func (f *follower) takeFeed() FeedRoom {
 		f.firstSequence = committed.State.Sequence
 	}
 	f.sentIndex, f.unsent, f.unsentByteCount, f.wasSent = committed.Position.Index, nil, 0, true
-	fed := FeedRoom{Room: f.room.id.Name, Reason: f.room.reason, Number: f.number, Follow: follow, Load: f.room.load, IsReversal: f.needsReversal}
+	fed := FeedRoom{Room: f.room.id.Name, Reason: f.room.reason, HomeRegion: f.room.homeRegion, Number: f.number, Follow: follow, Load: f.room.load, IsReversal: f.needsReversal}
 	f.needsReversal = false
 	return fed
 }

@@ -47,6 +47,9 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 func (a *Agent) requestClaim(running *runningRoom, target store.Node, reason store.ClaimReason, limits replica.LinkLimits) {
 	running.claimDeadline, running.isClaimRequested = a.uptime+handoverTimeout, true
 	handover := a.handovers.getHandover(target, reason)
+	if move := a.moves[running.id.Name]; a.config.Region != "" && move != nil && move.target == target && move.request != nil && move.request.TargetName != "" {
+		handover.RelocatedRooms = append(handover.RelocatedRooms, running.id.Name)
+	}
 	if handover.Rooms = append(handover.Rooms, running.id); len(limits) == 0 {
 		return
 	}
@@ -74,6 +77,9 @@ func (a *Agent) handleHandover(handover Handover) {
 		route := a.getRoute(id.Name)
 		a.setPendingLoad(route, a.predictRoomLoad(id.Name))
 		route.requestedClaim, route.negotiationDeadline = a.buildClaim(id, handover.Reason, nil), a.uptime+negotiationWaitTimeout
+		if slices.Contains(handover.RelocatedRooms, id.Name) {
+			route.requestedClaim.HomeRegion = a.config.Region
+		}
 		if a.isStandby(id.Name) {
 			a.emit(SendToRoom{Room: id.Name, Input: replica.ExpectHandover{LinkLimits: handover.LinkLimits[id.Name]}})
 		}

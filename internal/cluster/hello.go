@@ -83,6 +83,9 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 		return false
 	case a.running[name] != nil && held.Hello.Join != nil && a.directory.revision < entry.Epoch:
 		return a.routeJoinAheadOfWatch(entry, held)
+	case a.running[name] != nil && held.Hello.Join != nil && a.awaitsHomeRegion(entry, held):
+		needs.claim = cmp.Or(needs.claim, a.buildHomeClaim(a.running[name].id, store.ClaimReclaim, held))
+		return false
 	case a.running[name] != nil && held.Hello.Join != nil:
 		return a.admitJoin(a.running[name], held)
 	case a.running[name] != nil:
@@ -146,7 +149,7 @@ func (a *Agent) routeFirstJoin(name string, held *heldHello, needs *routeNeeds) 
 	case (a.meter.IsSaturated(a.load+a.pendingLoad) || a.joins.IsBacklogged(a.now)) && a.routes[name].pendingLoad == 0:
 		a.refuseHello(held, protocol.Errorf(protocol.CodeNoCapacity, "node has no capacity for a new room: its processors or its network link are saturated"))
 	default:
-		needs.claim = a.buildClaim(RoomID{Name: name}, store.ClaimCreate, nil)
+		needs.claim = a.buildHomeClaim(RoomID{Name: name}, store.ClaimCreate, held)
 		return false
 	}
 	return true

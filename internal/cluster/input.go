@@ -46,6 +46,8 @@ type WaitingRoom struct {
 type Handover struct {
 	Rooms  []RoomID          `json:"rooms"`
 	Reason store.ClaimReason `json:"reason"`
+	// RelocatedRooms names those of Rooms that an operator has sent to the receiver. Its region becomes their home region.
+	RelocatedRooms []string `json:"relocated_rooms,omitempty"`
 	// LinkLimits is keyed by room name.
 	LinkLimits map[string]replica.LinkLimits `json:"link_limits,omitempty"`
 	// Offers ask whether the node would take further rooms of Sender. It returns those for which it has reserved load as Accepted.

@@ -50,6 +50,7 @@ type renewal struct {
 	// confirmedAt is on the run clock, and storeTime is the same instant on the store clock.
 	confirmedAt, storeTime time.Duration
 	revision               int64
+	latency                time.Duration
 }
 
 func (a *Agent) renewLease() {
@@ -68,10 +69,19 @@ func (l *ownLease) recordRenewal(now time.Time, uptime time.Duration, result Ren
 		gap, l.stableSince = renewInterval, uptime
 	}
 	l.lastConfirmedTime, l.storeTime = now, l.storeTime+gap
-	l.renewals = append(l.renewals, renewal{requestedAt: result.RequestedAt, confirmedAt: uptime, storeTime: l.storeTime, revision: result.Revision})
+	l.renewals = append(l.renewals, renewal{requestedAt: result.RequestedAt, confirmedAt: uptime, storeTime: l.storeTime, revision: result.Revision, latency: now.Sub(result.RequestedAt)})
 	for l.storeTime-l.renewals[0].storeTime > renewalRetention {
 		l.renewals = l.renewals[1:]
 	}
+}
+
+// getRoundTrip returns the lowest latency of the recent renewals, which a busy store does not raise, or 0.
+func (l *ownLease) getRoundTrip() (lowest time.Duration) {
+	const sampleCount = 20
+	for _, renewal := range l.renewals[max(len(l.renewals)-sampleCount, 0):] {
+		lowest = min(cmp.Or(lowest, renewal.latency), renewal.latency)
+	}
+	return lowest
 }
 
 // countRenewalsUpTo returns the number of retained renewals at or below revision.

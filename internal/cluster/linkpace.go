@@ -64,6 +64,11 @@ func (f *follower) isAwaitingLinks() bool {
 	return f.room.standby == f && f.isFollowing && !f.mayLink
 }
 
+// getFeedDelay returns how much longer than a round trip the last call to target has taken.
+func (a *Agent) getFeedDelay(target *feedTarget) time.Duration {
+	return a.uptime - target.sentAt - a.regions.getRoundTrip(a.directory.nodes[target.node.Incarnation])
+}
+
 // paceLinks names the standbys that are due to their clients, and measures the delay at the next one.
 func (a *Agent) paceLinks() {
 	for _, f := range a.links.takeDue(a.uptime) {
@@ -74,7 +79,7 @@ func (a *Agent) paceLinks() {
 	}
 	a.links.nextPollAt = a.uptime + slowFeedDuration
 	if target := a.links.queue[0].target; target.call.inFlight {
-		a.links.recordFeedDuration(a.uptime - target.sentAt)
+		a.links.recordFeedDuration(a.getFeedDelay(target))
 	} else {
 		target.isPollDue = true
 	}

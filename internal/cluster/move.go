@@ -69,7 +69,7 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 	a.emit(result)
 }
 
-// findMoveTarget returns the peer with the given name or incarnation or, if name is empty, the least utilized one.
+// findMoveTarget returns the peer with the given name or incarnation or, if name is empty, the least utilized one of this region.
 func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 	if name != "" {
 		if target := findNode(a.peers, func(node *nodeEntry) bool { return node.Name == name || node.Incarnation == name }); target != nil {
@@ -78,7 +78,7 @@ func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)
 	}
 	if nodes := filterNodes(a.peers, hasSpareCapacity); len(nodes) > 0 {
-		return slices.MinFunc(preferNodes(nodes, a.leases.isCurrent), compareUtilization), nil
+		return slices.MinFunc(preferNodes(nodes, a.leases.isCurrent, a.regions.isLocal), compareUtilization), nil
 	}
 	return nil, fmt.Errorf("%w: no other node has spare capacity", ErrNoTarget)
 }
@@ -86,6 +86,8 @@ func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 // startMove starts a handover that takes place only if the room's clients can connect to target.
 func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
 	started := &move{target: target, reason: reason, deadline: a.uptime + planner.MoveTimeout}
+	// The first feed and the clients' handshakes each take that much longer with another region.
+	started.deadline += 2 * a.regions.getCallDelay(a.directory.nodes[target.Incarnation])
 	a.moves[running.id.Name] = started
 	a.emit(SendToRoom{Room: running.id.Name, Input: replica.PrepareHandover{Target: target, Optional: true}})
 	return started

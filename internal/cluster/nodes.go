@@ -2,11 +2,10 @@ package cluster
 
 import (
 	"cmp"
-	"hash/fnv"
-	"math/rand/v2"
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -31,6 +30,8 @@ type nodeEntry struct {
 	lateSince time.Duration
 	// isHeard is the value of the last NodeHeard.
 	isHeard bool
+	// roundTrip is that of the last NodeMeasured, or 0.
+	roundTrip time.Duration
 	// overloadHoldUntil is reachability.OverloadHoldDuration after the replacement of the last record with Overloaded.
 	overloadHoldUntil time.Duration
 	// needsVotedRooms tells that the node's last vote lacked ExchangeReply.HasAllChanges, so a request must name the rooms.
@@ -38,13 +39,7 @@ type nodeEntry struct {
 }
 
 func newNodeEntry(record store.NodeRecord, now time.Duration) *nodeEntry {
-	return &nodeEntry{NodeRecord: record, incarnationHash: hashString(record.Incarnation), firstSeenAt: now}
-}
-
-func hashString(text string) uint64 {
-	hash := fnv.New64a()
-	_, _ = hash.Write([]byte(text))
-	return hash.Sum64()
+	return &nodeEntry{NodeRecord: record, incarnationHash: placement.Hash(record.Incarnation), firstSeenAt: now}
 }
 
 func (n *nodeEntry) getConfiguredCapacity() int64 {
@@ -70,12 +65,11 @@ func compareIncarnation(x, y *nodeEntry) int {
 	return cmp.Compare(x.Incarnation, y.Incarnation)
 }
 
-// orderByHash returns a pseudo-random order of nodes that depends only on key (rendezvous hashing),
-// so all nodes agree on it without coordination.
+// orderByHash returns the order of placement.ComputeRank for key.
 func orderByHash(key string) func(x, y *nodeEntry) int {
-	keyHash := hashString(key)
+	keyHash := placement.Hash(key)
 	return func(x, y *nodeEntry) int {
-		return cmp.Compare(rand.NewPCG(keyHash, x.incarnationHash).Uint64(), rand.NewPCG(keyHash, y.incarnationHash).Uint64())
+		return cmp.Compare(placement.ComputeRank(keyHash, x.incarnationHash), placement.ComputeRank(keyHash, y.incarnationHash))
 	}
 }
 
@@ -96,15 +90,7 @@ func filterNodes(nodes []*nodeEntry, matches func(*nodeEntry) bool) []*nodeEntry
 	return slices.DeleteFunc(slices.Clone(nodes), func(node *nodeEntry) bool { return !matches(node) })
 }
 
-// preferNodes applies each filter in turn, except those that would leave no node.
-func preferNodes(nodes []*nodeEntry, filters ...func(*nodeEntry) bool) []*nodeEntry {
-	for _, matches := range filters {
-		if preferred := filterNodes(nodes, matches); len(preferred) > 0 {
-			nodes = preferred
-		}
-	}
-	return nodes
-}
+var preferNodes = placement.Prefer[*nodeEntry]
 
 // findNode returns the first node that matches, or nil.
 func findNode(nodes []*nodeEntry, matches func(*nodeEntry) bool) *nodeEntry {

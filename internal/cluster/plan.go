@@ -34,20 +34,18 @@ func (a *Agent) planMoves() {
 		return ""
 	}
 	snapshot := planner.Snapshot{
-		Self:  a.describeSelf(),
-		Peers: make([]planner.Node, len(a.peers)), Rooms: make([]planner.Room, 0, len(a.running)),
+		Self:       a.describeSelf(),
+		Rooms:      make([]planner.Room, 0, len(a.running)),
 		ExcessLoad: a.meter.GetExcessLoad(a.load), IsCurrent: a.isDirectoryCurrent() && !published.hasLapsed,
 		// A node without the store, or with a late watch, cannot tell whether its standbys stall too.
 		KeepsStalling: a.stalls.keepsStalling(a.now) && !a.degraded && !a.mayHaveUnreadReports(),
 	}
-	for index, node := range a.peers {
-		snapshot.Peers[index] = describeNode(node)
-	}
+	snapshot.Peers, snapshot.RemoteRegions = a.groupPeersByRegion(describeNode)
 	mayMoveRelayed := !a.degraded && !published.wasRecentlyOverloaded(a.uptime)
 	for name, running := range a.running {
 		room := planner.Room{
 			Name: name, Load: running.load, ParticipantCount: running.size.ParticipantCount, IsMoving: a.moves[name] != nil || a.uptime < running.claimDeadline,
-			StandbyID: getPeerID(running.standbyURL), Arrival: a.replicas[name].arrival,
+			HomeRegion: running.homeRegion, StandbyID: getPeerID(running.standbyURL), Arrival: a.replicas[name].arrival,
 			IsPinned: running.pinned, IsReconnecting: running.size.ReconnectingCount > 0,
 		}
 		if since, isRelayed := a.relays.relayedSince[name]; isRelayed && a.uptime-since >= relayedMoveDelay && mayMoveRelayed && running.size.ReconnectingCount == 0 {

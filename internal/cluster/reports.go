@@ -159,7 +159,7 @@ func (input WaitingReport) applyTo(a *Agent) {
 // isDirectoryCurrent reports whether the store has recently confirmed the directory. Otherwise a node that it names as
 // an owner may have lost the room long ago.
 func (a *Agent) isDirectoryCurrent() bool {
-	return a.now.Sub(a.lease.getLastRequestTime(a.directory.revision)) < maxDirectoryAge
+	return a.now.Sub(a.lease.getLastRequestTime(a.directory.revision)) < maxDirectoryAge+a.permit.GetStoreDelay()
 }
 
 // recordAnsweredProbe ends the indirect reports of the sessions in probed, if the probed node is known to own their rooms.

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -13,16 +14,19 @@ import (
 
 // runningRoom is a room whose record, as far as this node knows, carries the epoch that it runs.
 type runningRoom struct {
-	id        RoomID
-	reason    store.ClaimReason
-	startedAt time.Duration
-	size      replica.Size
+	id         RoomID
+	reason     store.ClaimReason
+	homeRegion string
+	startedAt  time.Duration
+	size       replica.Size
 	// load is an estimate from size until isMeasured is set.
 	load       int64
 	isMeasured bool
 	// standbyURL is empty while no other node can take rooms.
 	standbyURL string
-	status     replica.Status
+	// recoveryURL is empty while there is no other region.
+	recoveryURL string
+	status      replica.Status
 	// claimDeadline is when the last request to claim the room counts as failed, or 0.
 	claimDeadline time.Duration
 	// pinned tells that a join's token has pinned the room to this node.
@@ -62,6 +66,7 @@ func (RoomClaimed) isEffect() {}
 func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEntry) {
 	running := &runningRoom{
 		id: RoomID{Name: name, Epoch: claim.Ownership.Epoch}, reason: claim.Ownership.Reason, startedAt: a.uptime, confirmation: newConfirmation(),
+		homeRegion: claim.Ownership.HomeRegion, recoveryURL: placement.SelectRecoveryURL(name, a.regions.recoveryTargets),
 	}
 	a.emit(RoomClaimed{Room: running.id, Reason: running.reason})
 	// The watch may have delivered a later claim before the reply to this one arrived.

@@ -134,5 +134,8 @@ func (a *Agent) handleClaimResult(result ClaimResult) {
 }
 
 func (a *Agent) buildClaim(previous RoomID, reason store.ClaimReason, lapse *store.Lapse) *store.Claim {
-	return &store.Claim{Room: previous.Name, PreviousEpoch: previous.Epoch, Lapse: lapse, Owner: a.self, Reason: reason}
+	return &store.Claim{
+		Room: previous.Name, PreviousEpoch: previous.Epoch, Lapse: lapse, Owner: a.self, Reason: reason,
+		HomeRegion: a.directory.getOwner(previous.Name).HomeRegion,
+	}
 }

@@ -56,7 +56,7 @@ func (a *Agent) handleFeed(feed Feed) {
 
 func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgress) {
 	epoch := fed.Follow.Position.Epoch
-	a.mergeOwnerships(store.Ownership{Room: fed.Room, Epoch: epoch, Owner: owner, Reason: fed.Reason, Revision: epoch})
+	a.mergeOwnerships(store.Ownership{Room: fed.Room, Epoch: epoch, Owner: owner, Reason: fed.Reason, HomeRegion: fed.HomeRegion, Revision: epoch})
 	local := a.replicas[fed.Room]
 	isStandby := local != nil && local.epoch == epoch && local.number != 0
 	switch {

@@ -35,6 +35,8 @@ func ConvertHealthEvent(event health.Event) Input {
 	switch event.Verdict {
 	case health.Heard, health.Unheard:
 		return NodeHeard{Incarnation: event.Incarnation, IsHeard: event.Verdict == health.Heard}
+	case health.Measured:
+		return NodeMeasured{Incarnation: event.Incarnation, RoundTrip: event.RoundTrip}
 	case health.Recovered:
 		return NodeRecovered{Incarnation: event.Incarnation}
 	default:
@@ -82,11 +84,13 @@ func (a *Agent) selectPartners() {
 	previousCount := len(a.partners)
 	zones := map[string]string{}
 	nodes := slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation)
-	for _, node := range nodes {
+	for _, node := range filterNodes(nodes, a.regions.isLocal) {
 		zones[node.URL] = node.Zone
 	}
 	zones[a.self.URL] = a.config.Zone
-	a.partners = health.SelectPartners(health.NewRing(zones), a.self.URL, a.peers, func(node *nodeEntry) string { return node.URL }, a.matchHighestRank(a.peers))
+	localPeers := filterNodes(a.peers, a.regions.isLocal)
+	a.partners = append(health.SelectPartners(health.NewRing(zones), a.self.URL, localPeers, getNodeURL, a.matchHighestRank(localPeers)),
+		a.regions.selectRemotePartners(store.NodeRecord{Node: a.self, Region: a.config.Region}, nodes, a.peers)...)
 	if len(a.partners) > previousCount {
 		for _, running := range a.listRunning() {
 			a.spreadStandby(running)
@@ -96,7 +100,7 @@ func (a *Agent) selectPartners() {
 	for _, node := range nodes {
 		if node.URL != a.self.URL {
 			isPartner := slices.Contains(a.partners, node) || a.standbyShares[node.URL] > 0 && a.peersByURL[node.URL] == node
-			members = append(members, health.Member{Incarnation: node.Incarnation, PeerURL: node.PeerURL, IsPartner: isPartner})
+			members = append(members, health.Member{Incarnation: node.Incarnation, PeerURL: node.PeerURL, IsPartner: isPartner, IsRemote: !a.regions.isLocal(node)})
 		}
 	}
 	a.emit(MonitorNodes{Members: members})

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/permit"
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -45,7 +46,7 @@ func (a *Agent) claimIfOrphaned(name string) {
 	}
 	entry := a.directory.getOwner(name)
 	lapse := a.leases.findLapse(entry.Owner.Incarnation, orphanTimeout)
-	if entry.Epoch != 0 && (entry.Owner == a.self || lapse != nil && a.isSweeperOf(name)) {
+	if entry.Epoch != 0 && (entry.Owner == a.self || lapse != nil && a.isSweeperOf(name, entry.HomeRegion)) {
 		a.getRoute(name).requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: entry.Epoch}, store.ClaimOrphan, lapse)
 	}
 }
@@ -67,7 +68,7 @@ func (a *Agent) sweepLapsedNodes() {
 		case node != nil && a.isSuccessorOf(node):
 			a.emit(RemoveNode{Lapse: *lapse})
 		// If every running node is drained, each of them sweeps.
-		case len(a.peers) > 0 && !a.isSweeperOf(incarnation):
+		case len(a.peers) > 0 && !a.isSweeperOf(incarnation, ""):
 		case node == nil || node.Swept && a.advanceRemoval(node):
 			a.emit(RemoveNode{Lapse: *lapse})
 		case !node.Swept:
@@ -94,6 +95,7 @@ func (a *Agent) advanceRemoval(swept *nodeEntry) bool {
 
 // isSweeperOf reports whether this node sweeps key, a room's name or an incarnation. A stalling node leaves its share
 // to the others, because leases age slowly on its clock.
-func (a *Agent) isSweeperOf(key string) bool {
-	return !a.drain.active && a.isSelf(slices.MinFunc(preferNodes(a.listActiveNodes(), isNotStalling), orderByHash(key)))
+func (a *Agent) isSweeperOf(key, homeRegion string) bool {
+	isInHomeRegion := func(node *nodeEntry) bool { return placement.IsSameRegion(node.Region, homeRegion) }
+	return !a.drain.active && a.isSelf(slices.MinFunc(preferNodes(a.listActiveNodes(), isNotStalling, isInHomeRegion), orderByHash(key)))
 }

@@ -52,7 +52,9 @@ type suspect struct {
 	silentSince time.Duration
 	// probedAt is the start of the last probe, and latency the duration of the last one that has ended.
 	probedAt, latency time.Duration
-	cutOff            cutOffWatch
+	// distanceDelay extends every timeout for its answers. It is 0 within a region.
+	distanceDelay time.Duration
+	cutOff        cutOffWatch
 }
 
 // recordReply takes a ProbeResult.Reply. A node of the previous release does not tell whether its clients reach it.
@@ -69,12 +71,13 @@ func (s *suspect) recordReply(now time.Duration, reply *reachability.Reply) {
 
 // isSlow reports whether the node has been as late with a probe as its clients would notice.
 func (s *suspect) isSlow(now time.Duration) bool {
-	return s.latency >= reportedSilence || s.probe.inFlight && now-s.probedAt >= reportedSilence
+	timeout := reportedSilence + s.distanceDelay
+	return s.latency >= timeout || s.probe.inFlight && now-s.probedAt >= timeout
 }
 
 // mayAnswer reports whether the node answers probes, or has had little time to.
 func (s *suspect) mayAnswer(now time.Duration) bool {
-	return !s.crashed && now-s.aliveAt < leaseTimeout
+	return !s.crashed && now-s.aliveAt < leaseTimeout+s.distanceDelay
 }
 
 func (s *suspect) hasAnsweredForRoom(name string) bool {
@@ -124,6 +127,9 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 		return a.buildClaim(previous, store.ClaimOrphan, nil)
 	}
 	suspect := a.addWaitingSession(entry.Ownership, waiting)
+	if a.hasLostBothReplicas(entry.Owner, waiting) && !a.isStandby(entry.Room) {
+		return a.buildClaim(previous, store.ClaimRegionLost, nil)
+	}
 	// A node at which a client waited before the owner's failure could overtake the standby.
 	if suspect.crashed && !a.isStandby(entry.Room) && suspect.hasAnsweredForRoom(entry.Room) {
 		if a.uptime-suspect.aliveAt < standbyHeadStart {
@@ -144,7 +150,7 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 	if claim := a.decideLeaseTakeover(entry, waiting); claim != nil {
 		return claim
 	}
-	if a.uptime-max(waiting.arrivedAt, suspect.aliveAt) < unreachableTimeout {
+	if a.uptime-max(waiting.arrivedAt, suspect.aliveAt) < unreachableTimeout+suspect.distanceDelay {
 		return nil
 	}
 	// A node whose own renewals fail is more likely than the owner to be the one that is cut off.
@@ -188,9 +194,9 @@ func (a *Agent) isOwnerRunning(incarnation string) bool {
 	case node != nil && (node.isHeard || node.isSuspected):
 		return node.isHeard
 	case probed.isAnswering:
-		return a.uptime-probed.aliveAt < leaseTimeout
+		return a.uptime-probed.aliveAt < leaseTimeout+probed.distanceDelay
 	default:
-		return a.uptime-probed.aliveAt < probeInterval
+		return a.uptime-probed.aliveAt < probeInterval+probed.distanceDelay
 	}
 }
 
@@ -234,7 +240,7 @@ func (a *Agent) wouldReverseMove(entry ownerEntry) bool {
 
 func (a *Agent) getSuspect(node store.Node) *suspect {
 	if a.suspects[node.Incarnation] == nil {
-		a.suspects[node.Incarnation] = &suspect{node: node, aliveAt: a.uptime}
+		a.suspects[node.Incarnation] = &suspect{node: node, aliveAt: a.uptime, distanceDelay: a.regions.getCallDelay(a.directory.nodes[node.Incarnation])}
 	}
 	return a.suspects[node.Incarnation]
 }

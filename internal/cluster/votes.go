@@ -40,15 +40,18 @@ func (a *Agent) requestVotes() {
 	for name := range a.replicas {
 		sharesRoom[a.directory.getOwner(name).Owner.Incarnation] = true
 	}
-	var sharing, others []string
+	var sharing, others, lost []string
 	for _, node := range a.listOtherNodes() {
-		if sharesRoom[node.Incarnation] || a.standbyShares[node.URL] > 0 {
+		switch {
+		case sharesRoom[node.Incarnation] || a.standbyShares[node.URL] > 0:
 			sharing = append(sharing, node.Incarnation)
-		} else {
+		case a.regions.IsLost(node.Region):
+			lost = append(lost, node.Incarnation)
+		default:
 			others = append(others, node.Incarnation)
 		}
 	}
-	for _, incarnation := range a.permit.SelectVoters(a.now, append(sharing, others...), max(a.getQuorum()-1, len(sharing))) {
+	for _, incarnation := range a.permit.SelectVoters(a.now, slices.Concat(sharing, others, lost), max(a.getQuorum()-1, len(sharing))) {
 		a.getExchangeTarget(a.directory.nodes[incarnation].Node).isVoteDue = true
 	}
 	a.countVote(a.self.Incarnation, a.now)

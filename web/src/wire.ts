@@ -175,6 +175,7 @@ export interface Welcome {
   node: NodeInfo;
   relay_url?: string;
   fallback_urls?: string[];
+  recovery_url?: string;
   link?: LinkInfo;
   activation?: Activation;
   resume_window_ms?: number;
@@ -217,6 +218,7 @@ export interface Heartbeat {
   degraded?: boolean;
   search_url?: string;
   fallback_urls?: string[];
+  recovery_url?: string;
   link?: LinkInfo;
   capabilities?: string[];
   activation?: Activation;

@@ -42,6 +42,8 @@ type Member struct {
 	// PeerURL has the host and the port number at which the node receives heartbeats.
 	PeerURL   string
 	IsPartner bool
+	// IsRemote tells that the node is in another region. Only then is its round trip measured.
+	IsRemote bool
 }
 
 // Verdict is what an Event says about a node.
@@ -61,6 +63,8 @@ const (
 	// Unheard, independently of the other verdicts. Unheard alone is no suspicion: the cause may be at this node.
 	Heard
 	Unheard
+	// Measured means that Event.RoundTrip is the first or a new round trip to a remote node.
+	Measured
 )
 
 // IsSuspicion reports whether v is Silent, Refused or Stuttering.
@@ -72,6 +76,7 @@ func (v Verdict) IsSuspicion() bool {
 type Event struct {
 	Incarnation string
 	Verdict     Verdict
+	RoundTrip   time.Duration
 }
 
 // Detector monitors the nodes that exchange heartbeats with one incarnation. Its times are on a
@@ -101,6 +106,7 @@ type peer struct {
 	stallTimes []time.Duration
 	isStalled  bool
 	lateness   lateness
+	roundTrip  roundTrip
 
 	isSuspected bool
 	// suspicion is the last verdict that IsSuspicion.
@@ -159,6 +165,9 @@ func (d *Detector) Step(now time.Duration, heartbeats []Heartbeat) (events []Eve
 		if verdict, hasChanged := p.updateSuspicion(now); hasChanged {
 			events = append(events, Event{Incarnation: p.Incarnation, Verdict: verdict})
 		}
+		if value, hasChanged := p.roundTrip.takeChange(now); hasChanged {
+			events = append(events, Event{Incarnation: p.Incarnation, Verdict: Measured, RoundTrip: value})
+		}
 		p.lateness.recordStep(countedStep, p.hasProgressed, p.isRefusing)
 		p.hasProgressed, p.isRefusing = false, false
 	}
@@ -199,6 +208,10 @@ func (p *peer) applyEcho(now time.Duration, echo Report) {
 	}
 	if (echo.IsPartner || p.IsPartner) && echo.Timestamp > 0 {
 		p.monitorUntil = echo.Timestamp + monitorDuration
+	}
+	// An echo that is older than monitorDuration follows a pause or a cut.
+	if p.IsRemote && now < p.monitorUntil {
+		p.roundTrip.recordEcho(now, echo.Timestamp)
 	}
 }
 

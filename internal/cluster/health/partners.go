@@ -15,6 +15,8 @@ const (
 	// maxPreferredCount leaves two partners that are only near on the ring. With two zones, two preferred partners
 	// are never each other's partners, so neither could report on the other.
 	maxPreferredCount = PartnerCount - 2
+	// A node has at least minRemoteCount partners in each other region, and up to maxRemoteCount in a larger one.
+	minRemoteCount, maxRemoteCount = 2, 8
 )
 
 // Ring has the position of each node, by a key that outlasts its restarts.
@@ -48,14 +50,28 @@ func SelectPartners[Node comparable](positions Ring, selfKey string, nodes []Nod
 	if len(nodes) <= PartnerCount {
 		return nodes
 	}
+	ring := sortByOffset(positions, selfKey, nodes, getKey)
+	preferred := slices.DeleteFunc(slices.Clone(ring), func(node Node) bool { return !isPreferred(node) })
+	return appendNearest(appendNearest(nil, preferred, maxPreferredCount), ring, PartnerCount)
+}
+
+// SelectRemotePartners returns the partners of the node with the key selfKey among nodes, which are those of one other region.
+// positions is a Ring of regions, and localCount the number of nodes in the own one. Each of nodes is then the partner of
+// about equally many of those, and between regions of one size the choice is mutual.
+func SelectRemotePartners[Node comparable](positions Ring, selfKey string, nodes []Node, getKey func(Node) string, localCount int) []Node {
+	count := min(max((minRemoteCount*len(nodes)+localCount/2)/localCount, minRemoteCount), maxRemoteCount)
+	return appendNearest(nil, sortByOffset(positions, selfKey, nodes, getKey), count)
+}
+
+// sortByOffset returns nodes in the order in which they follow selfKey on positions.
+func sortByOffset[Node comparable](positions Ring, selfKey string, nodes []Node, getKey func(Node) string) []Node {
 	offsets := make(map[Node]uint64, len(nodes))
 	for _, node := range nodes {
 		offsets[node] = positions[getKey(node)] - positions[selfKey]
 	}
 	ring := slices.Clone(nodes)
 	slices.SortStableFunc(ring, func(x, y Node) int { return cmp.Compare(offsets[x], offsets[y]) })
-	preferred := slices.DeleteFunc(slices.Clone(ring), func(node Node) bool { return !isPreferred(node) })
-	return appendNearest(appendNearest(nil, preferred, maxPreferredCount), ring, PartnerCount)
+	return ring
 }
 
 func hashKey(key string) uint64 {

@@ -25,6 +25,9 @@ const (
 	// two requests to one voter. Through a healthy store, a verification takes one renewal interval and one progress
 	// report of the watch.
 	voteAge = 600 * time.Millisecond
+	// A store with a round trip above freeRoundTrip raises both ages by the excess, up to maxStoreDelay.
+	freeRoundTrip = 200 * time.Millisecond
+	maxStoreDelay = 400 * time.Millisecond
 	// broadcastAge is the age at which it asks every node, because some of that quorum have not answered.
 	broadcastAge = 900 * time.Millisecond
 	// unverifiedRoomRetention exceeds the time between two feeds of a room.
@@ -34,6 +37,7 @@ const (
 // Permit records when a node last knew that it owned its rooms.
 type Permit struct {
 	verifiedAt, verifiedInStoreAt time.Time
+	storeDelay                    time.Duration
 	// deadline is the last result of Extend.
 	deadline time.Time
 	// votes has, by address, when the last vote after verifiedAt was requested.
@@ -52,6 +56,17 @@ type voter struct {
 // New returns a permit that has expired.
 func New() *Permit {
 	return &Permit{votes: map[string]time.Time{}, voters: map[string]voter{}, unverifiedRooms: map[string]time.Time{}}
+}
+
+// SetStoreRoundTrip takes the time that the distance to the store gives a renewal. It changes when votes are requested,
+// and not how long a permit lasts.
+func (p *Permit) SetStoreRoundTrip(roundTrip time.Duration) {
+	p.storeDelay = min(max(roundTrip-freeRoundTrip, 0), maxStoreDelay)
+}
+
+// GetStoreDelay returns how much older than usual that distance makes a verification through a healthy store.
+func (p *Permit) GetStoreDelay() time.Duration {
+	return p.storeDelay
 }
 
 // Deadline returns the last deadline that Extend has returned.
@@ -89,13 +104,13 @@ func (p *Permit) recordVerification(requestedAt time.Time) {
 
 // NeedsVotes reports whether the last verification is too old to wait for the store.
 func (p *Permit) NeedsVotes(now time.Time) bool {
-	return now.Sub(p.verifiedAt) >= voteAge
+	return now.Sub(p.verifiedAt) >= voteAge+p.storeDelay
 }
 
 // SelectVoters returns the nodes to ask now, while NeedsVotes. candidates identifies the other nodes, in order of
 // preference. It asks the first count of them that have not failed, or all if the permit is about to expire.
 func (p *Permit) SelectVoters(now time.Time, candidates []string, count int) (selected []string) {
-	if now.Sub(p.verifiedAt) < broadcastAge {
+	if now.Sub(p.verifiedAt) < broadcastAge+p.storeDelay {
 		candidates = slices.DeleteFunc(slices.Clone(candidates), func(id string) bool { return p.voters[id].hasFailed })
 		candidates = candidates[:min(len(candidates), count)]
 	}
@@ -131,7 +146,7 @@ func (p *Permit) CountVote(address string, requestedAt time.Time, quorum int) {
 // owner. Without the store, that takes a verification that was requested after the first call.
 func (p *Permit) VerifyRoom(now time.Time, name string) bool {
 	maps.DeleteFunc(p.unverifiedRooms, func(_ string, fedAt time.Time) bool { return now.Sub(fedAt) > unverifiedRoomRetention })
-	if now.Sub(p.verifiedInStoreAt) < voteAge {
+	if now.Sub(p.verifiedInStoreAt) < voteAge+p.storeDelay {
 		return true
 	}
 	p.unverifiedRooms[name] = cmp.Or(p.unverifiedRooms[name], now)

@@ -76,6 +76,8 @@ type Room struct {
 	ParticipantCount int
 	// StandbyID is the Node.ID of its standby, or empty.
 	StandbyID string
+	// HomeRegion may be empty.
+	HomeRegion string
 	// IsRelayed tells that most of its clients have long been relayed, mainly by the node RelayID, which may be empty.
 	IsRelayed bool
 	RelayID   string
@@ -115,9 +117,11 @@ func (a Arrival) wasRebalanced(now time.Duration) bool {
 
 // Snapshot is what a node knows when it plans.
 type Snapshot struct {
-	Self  Node
-	Peers []Node
-	Rooms []Room
+	Self Node
+	// Peers are those of its region. RemoteRegions are the other regions, the nearest first.
+	Peers         []Node
+	RemoteRegions []RemoteRegion
+	Rooms         []Room
 	// ExcessLoad is the load that the node's resources do not carry.
 	ExcessLoad int64
 	// KeepsStalling tells that the node is stopped for much of the time, but too briefly for any timeout.
@@ -179,7 +183,7 @@ func (p *Planner) IsDue(now time.Duration, keepsStalling bool) bool {
 // PlanMoves returns the rooms to offer now. The caller passes each accepted one to TryMove. It modifies snapshot.
 func (p *Planner) PlanMoves(now time.Duration, snapshot Snapshot) []Move {
 	p.nextPlanAt = now + planInterval
-	p.peers.recordPlan(now, snapshot.Peers)
+	p.peers.recordPlan(now, snapshot.listAllPeers())
 	// An overload that follows a takeover is no brief dip of the link or the host.
 	hasInherited := slices.ContainsFunc(snapshot.Rooms, func(room Room) bool { return room.Arrival.isDisplaced() && room.Arrival.isRecent(now) })
 	isOverloaded := p.overload.update(snapshot.ExcessLoad > 0) || hasInherited && snapshot.ExcessLoad > 0
@@ -193,6 +197,7 @@ func (p *Planner) PlanMoves(now time.Duration, snapshot Snapshot) []Move {
 	// A return needs no current records, which an overloaded node may lack, because only its target has to be right.
 	mayRebalance := now >= p.rebalanceAt
 	if mayRebalance {
+		plan.returnToHomeRegions()
 		plan.returnRooms()
 	}
 	if isOverloaded {

@@ -18,7 +18,7 @@ const (
 // evacuateRooms hands all rooms to their standbys at once.
 func (p *plan) evacuateRooms() {
 	for _, room := range p.Rooms {
-		p.tryAddMove(room, p.findPeer(func(node Node) bool { return node.ID == room.StandbyID }), store.ClaimEvacuation, Node.getUsableLoad)
+		p.tryAddMove(room, p.findAnyPeer(room.StandbyID), store.ClaimEvacuation, Node.getUsableLoad)
 	}
 }
 
@@ -49,7 +49,7 @@ func (p *plan) relieveNode() {
 			return
 		}
 		isTooLarge := float64(room.Load) > maxOvershoot*float64(p.ExcessLoad) && index < len(rooms)-1
-		if !isTooLarge && p.tryAddMove(room, p.findReliefTarget(room), store.ClaimEvacuation, p.getSpareLimit) {
+		if !isTooLarge && (p.tryAddMove(room, p.findReliefTarget(room), store.ClaimEvacuation, p.getSpareLimit) || p.tryRelieveRemotely(room)) {
 			tokenCount--
 		}
 	}

@@ -133,7 +133,7 @@ func (r *Replica) buildWelcome(session *session) *protocol.Welcome {
 	}
 	welcome.ResumeWindowMilliseconds, welcome.RelayURL = r.config.ResumeWindow.Milliseconds(), session.connection.relayURL
 	if r.writer != nil {
-		welcome.FallbackURLs, welcome.Link = r.writer.status.FallbackURLs, r.writer.nameStandby(session)
+		welcome.FallbackURLs, welcome.RecoveryURL, welcome.Link = r.writer.status.FallbackURLs, r.writer.status.RecoveryURL, r.writer.nameStandby(session)
 	} else {
 		welcome.Activation = r.activation
 	}

@@ -62,6 +62,8 @@ type Status struct {
 	SearchURL  string
 	// FallbackURLs are the nodes at which clients without a second link resume.
 	FallbackURLs []string
+	// RecoveryURL is as in protocol.Welcome.
+	RecoveryURL string
 	// MayHaveUnseenClients tells that clients may wait in reports that the node has not read, or in late TLS handshakes.
 	MayHaveUnseenClients bool
 	// AwaitsReports tells that another node looks for a path for its reports. It defers an expiry, but absence still counts.

@@ -129,7 +129,7 @@ func (w *writer) abandonClients(newOwner *protocol.Redirect) {
 func (w *writer) handleStatus(status Status) {
 	w.status = status
 	for _, session := range w.replica.sessions {
-		w.replica.sendHeartbeat(session, protocol.Heartbeat{FallbackURLs: status.FallbackURLs, Link: w.nameStandby(session)})
+		w.replica.sendHeartbeat(session, protocol.Heartbeat{FallbackURLs: status.FallbackURLs, RecoveryURL: status.RecoveryURL, Link: w.nameStandby(session)})
 	}
 }
 

@@ -1,6 +1,7 @@
 package clientstate
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -111,6 +112,7 @@ func (c *Client) handleHeartbeat(heartbeat protocol.Heartbeat) {
 	if len(heartbeat.FallbackURLs) > 0 {
 		c.welcome.FallbackURLs = heartbeat.FallbackURLs
 	}
+	c.welcome.RecoveryURL = cmp.Or(heartbeat.RecoveryURL, c.welcome.RecoveryURL)
 	if heartbeat.Link != nil {
 		c.nameStandby(heartbeat.Link)
 	}

@@ -97,6 +97,9 @@ func (c *Client) startSearch(isRedirected bool) {
 		addLikelyTarget(c.welcome.Node.URL, roleOwner, isRedirected)
 		c.search.addSuspect(c.welcome.Node.Incarnation)
 		urls = slices.Concat(c.welcome.FallbackURLs, urls)
+		if slices.Index(c.welcome.FallbackURLs, c.welcome.RecoveryURL) == 1 && !isRedirected && !c.isProbing() {
+			c.search.sweep.startWithRecoveryNode(c.primary != nil && c.primary.isIsolated)
+		}
 	}
 	for _, url := range urls {
 		c.search.addTarget(url)

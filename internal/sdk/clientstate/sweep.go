@@ -14,6 +14,10 @@ const (
 	// sweepDelay is the head start of the likely targets. servedSweepDelay replaces it while a replica serves the client.
 	sweepDelay       = 300 * time.Millisecond
 	servedSweepDelay = 3 * time.Second
+	// recoveryDelay replaces sweepDelay if the first dial goes to the room's recovery node. The standby answers a ping in that time.
+	// The next dial follows after recoveryHeadStart, in which a node of another region can answer.
+	recoveryDelay     = 100 * time.Millisecond
+	recoveryHeadStart = 600 * time.Millisecond
 	// The time between two dials grows by one part in sweepGrowthDivisor, from minSweepSpacing to twice answeredSweepSpacing,
 	// or to redialInterval in a join.
 	minSweepSpacing    = 100 * time.Millisecond
@@ -43,6 +47,8 @@ type sweep struct {
 	answeredUntil                        time.Duration
 	// isDue skips the wait for the next dial.
 	isDue bool
+	// isRecoveryNodeNext is set until the first dial.
+	isRecoveryNodeNext bool
 }
 
 func (c *Client) newSweep(startedAt time.Duration) sweep {
@@ -51,6 +57,11 @@ func (c *Client) newSweep(startedAt time.Duration) sweep {
 		s.maxSpacing = 2 * s.answeredSpacing
 	}
 	return s
+}
+
+// startWithRecoveryNode takes a new sweep. An isolated owner answers, but may be cut off together with its standby.
+func (s *sweep) startWithRecoveryNode(isOwnerIsolated bool) {
+	s.spacing, s.isDue, s.isRecoveryNodeNext = recoveryDelay, isOwnerIsolated, true
 }
 
 func (s *sweep) getNextDialTime(now time.Duration, isServed bool) time.Duration {
@@ -70,7 +81,10 @@ func (s *sweep) recordDial(now time.Duration) {
 	if s.spacing = min(s.spacing+s.spacing/sweepGrowthDivisor, s.maxSpacing); s.dialedAt == s.startedAt {
 		s.spacing = minSweepSpacing
 	}
-	s.dialedAt, s.isDue = now, false
+	if s.isRecoveryNodeNext {
+		s.startedAt, s.spacing = now, recoveryHeadStart
+	}
+	s.dialedAt, s.isDue, s.isRecoveryNodeNext = now, false, false
 }
 
 func (c *Client) advanceSweep() {

@@ -11,13 +11,16 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 var metricName = regexp.MustCompile(`\b(rsfu|process)_\w+`)
 
 func newMetrics() *Metrics {
-	return New(func() Snapshot { return Snapshot{CertificateExpiries: map[string]time.Time{"host": {}}} })
+	return New(func() Snapshot {
+		return Snapshot{CertificateExpiries: map[string]time.Time{"host": {}}, RemoteRegions: []placement.Region{{Name: "west", RoundTrip: time.Millisecond}}}
+	})
 }
 
 func scrapeMetrics(m *Metrics) string {

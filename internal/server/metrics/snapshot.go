@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/forward"
 	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/server/admission"
@@ -15,7 +16,8 @@ import (
 
 // Snapshot holds the values that other packages count themselves.
 type Snapshot struct {
-	Version, Host, Zone              string
+	Version, Host, Zone, Region      string
+	RemoteRegions                    []placement.Region
 	Status                           cluster.Status
 	DroppedLogLineCount              uint64
 	FailedReloadCount                int64
@@ -36,6 +38,7 @@ func (snapshotCollector) Describe(chan<- *prometheus.Desc) {}
 func (takeSnapshot snapshotCollector) Collect(output chan<- prometheus.Metric) {
 	snapshot := takeSnapshot()
 	sink(output).addNode(snapshot)
+	sink(output).addRegions(snapshot.RemoteRegions)
 	sink(output).addSignaling(snapshot)
 	sink(output).addMedia(snapshot.Media)
 	sink(output).addMirror(snapshot.Mirror)
@@ -47,13 +50,14 @@ type sink chan<- prometheus.Metric
 func (s sink) addNode(snapshot Snapshot) {
 	status := snapshot.Status
 	s.addGauge("rsfu_build_info", "Always 1.", 1, "version", snapshot.Version)
-	// Prometheus often gives a target the labels host and zone.
-	s.addGauge("rsfu_node_info", "Always 1.", 1, "node_host", snapshot.Host, "node_zone", snapshot.Zone)
+	// Prometheus often gives a target the labels host, zone and region.
+	s.addGauge("rsfu_node_info", "Always 1.", 1, "node_host", snapshot.Host, "node_zone", snapshot.Zone, "node_region", snapshot.Region)
 	s.addGauge("rsfu_ready", "1 if /readyz passes.", encodeBool(status.Ready))
 	s.addGauge("rsfu_draining", "1 while the node drains.", encodeBool(status.Draining))
 	s.addGauge("rsfu_overloaded", "1 while the node cannot keep up with its media.", encodeBool(status.Overloaded))
 	s.addGauge("rsfu_stalling", "1 after repeated stalls, or while work is stuck.", encodeBool(status.Stalling))
 	s.addGauge("rsfu_rooms", "Rooms that this node runs.", status.Rooms)
+	s.addGauge("rsfu_displaced_rooms", "Those of them whose home region is another one.", status.DisplacedRooms)
 	s.addGauge("rsfu_sessions", "Sessions in those rooms, connected or not.", status.Participants)
 	s.addGauge("rsfu_load", "Measured cost of those rooms, in the unit of --capacity.", status.Load)
 	s.addGauge("rsfu_capacity", "Load that the node can carry: --capacity, or less if its processors or its link end earlier.", status.Capacity)

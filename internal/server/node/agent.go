@@ -114,6 +114,8 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.MonitorNodes:
 		n.heartbeats.SetMembers(effect.Members)
 		n.relay.targets.Store(&effect.Members)
+	case cluster.RegionsChanged:
+		n.regions.recordRegions(n.logger, effect.Regions)
 	case cluster.PermitForwarding:
 		n.engine.PermitForwardingUntil(effect.Deadline)
 	default:

@@ -30,7 +30,7 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 	tcp, webSocket := n.signaling.AdmissionStats()
 	return metrics.Snapshot{
 		Mirror:  n.engine.GetMirrorCounts(),
-		Version: version.Get(), Host: n.config.Host, Zone: n.config.Zone,
+		Version: version.Get(), Host: n.config.Host, Zone: n.config.Zone, Region: n.config.Region, RemoteRegions: n.regions.getRegions(),
 		Status: *n.agentStatus.Load(), DroppedLogLineCount: n.config.GetDroppedLogLineCount(),
 		Signaling: n.signaling.Stats(), TCPAdmission: tcp, WebSocketAdmission: webSocket, Media: n.engine.Stats(), Peer: n.peers.Stats(),
 		FailedReloadCount: n.credentials.files.FailedCount(), CertificateExpiries: n.credentials.getCertificateExpiries(),

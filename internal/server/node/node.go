@@ -60,6 +60,7 @@ type node struct {
 
 	agentInbox  *agentInbox
 	agentStatus atomic.Pointer[cluster.Status]
+	regions     regionLog
 	moves       pendingMoves
 	roomDrivers sync.Map // from room name to the latest *roomDriver
 
@@ -121,6 +122,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	defer engine.Close()
 	etcd, err := etcdstore.Open(ctx, etcdstore.Config{
 		Endpoints: config.StoreEndpoints, ShuffleEndpoints: true, TLS: credentials.dialTLS, Logger: config.Logger, LostGeneration: previous.generation,
+		PrefersNearestMember: config.Region != "",
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)

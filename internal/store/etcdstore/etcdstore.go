@@ -41,6 +41,8 @@ type Config struct {
 	// ShuffleEndpoints makes the Store begin with a random member instead of the first. Nodes set it,
 	// so that the members share their requests and watches.
 	ShuffleEndpoints bool
+	// PrefersNearestMember makes the Store measure the round trip to each member, and use the nearest. Nodes with a region set it.
+	PrefersNearestMember bool
 	// TLS holds the client certificate and the CA of the members, whose certificates must name the
 	// hosts in Endpoints. If it is nil, connections are plaintext.
 	TLS *tls.Config
@@ -56,7 +58,7 @@ type Config struct {
 type Store struct {
 	pool      *pool
 	committer groupCommitter
-	// cancelGroups ends the requests of committer, which belong to no single caller.
+	// cancelGroups ends the requests of committer and of preferNearestMember, which belong to no single caller.
 	cancelGroups context.CancelFunc
 	logger       *slog.Logger
 	// These are from the records that Open found or created.
@@ -71,6 +73,8 @@ type Store struct {
 	isFinalized atomic.Bool
 	// isNearlyFull is the last result of monitorUsage.
 	isNearlyFull atomic.Bool
+	// distances is the last result of preferNearestMember, or nil.
+	distances atomic.Pointer[memberDistances]
 	// renewals has the knownRevision of each incarnation's last renewal.
 	renewals sync.Map
 
@@ -99,6 +103,9 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 	if err := s.adoptStore(ctx, config.LostGeneration); err != nil {
 		_ = s.Close()
 		return nil, fmt.Errorf("open the store at %v: %w", config.Endpoints, err)
+	}
+	if config.PrefersNearestMember {
+		go s.preferNearestMember(groupContext)
 	}
 	return s, nil
 }

@@ -49,6 +49,13 @@ func (h *hedger) getPreferredMember() (memberIndex int, latency time.Duration) {
 	return h.newest.memberIndex, h.latency
 }
 
+// setPreferredMember lasts until another member answers an attempt that is sent after the time now.
+func (h *hedger) setPreferredMember(now time.Time, memberIndex int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.newest, h.probeIndex = attempt{memberIndex: memberIndex, sentAt: now}, memberIndex
+}
+
 func (h *hedger) getLastAnswerTime() time.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -26,15 +26,22 @@ const (
 	watchLagLimit = 400 * time.Millisecond
 )
 
+var errNearerMember = errors.New("another member is nearer")
+
 // Watch implements store.Store. A record that a majority of the members cannot supply intact is logged and skipped.
 func (s *Store) Watch(ctx context.Context, handle func(store.Update)) error {
 	w := watcher{store: s, handle: handle}
 	memberIndex, _ := s.pool.hedger.getPreferredMember()
-	for ; ; memberIndex = (memberIndex + 1) % len(s.pool.connections) {
+	for {
 		err := w.followMember(ctx, memberIndex)
 		if errors.Is(err, store.ErrStoreLost) {
 			return err
 		}
+		if errors.Is(err, errNearerMember) {
+			memberIndex, w.movedAt = s.distances.Load().findNearer(memberIndex), time.Now()
+			continue
+		}
+		memberIndex = (memberIndex + 1) % len(s.pool.connections)
 		if !sleep(ctx, retryInterval) {
 			return ctx.Err()
 		}
@@ -48,6 +55,8 @@ type watcher struct {
 	handle func(store.Update)
 	// revision is the revision up to which changes have been received, or 0 if a Reset is due.
 	revision atomic.Int64
+	// movedAt is the time of the last errNearerMember.
+	movedAt time.Time
 }
 
 // followMember delivers changes from one member until its stream fails or lags.
@@ -66,7 +75,7 @@ func (w *watcher) followMember(ctx context.Context, memberIndex int) error {
 	if err != nil {
 		return err
 	}
-	monitor.Go(func() { cancel(w.monitorProgress(ctx, stream)) })
+	monitor.Go(func() { cancel(w.monitorProgress(ctx, stream, memberIndex)) })
 	for {
 		response, err := stream.Recv()
 		if err != nil {
@@ -209,13 +218,16 @@ func decodeChange(entry *mvccpb.KeyValue, revision int64) (store.Update, error) 
 
 // monitorProgress returns an error when the stream fails to reach a committed revision in time. A
 // frozen or partitioned member is otherwise indistinguishable from records that do not change.
-func (w *watcher) monitorProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient) error {
+func (w *watcher) monitorProgress(ctx context.Context, stream etcdserverpb.Watch_WatchClient, memberIndex int) error {
 	progressRequest := &etcdserverpb.WatchRequest{RequestUnion: &etcdserverpb.WatchRequest_ProgressRequest{
 		ProgressRequest: &etcdserverpb.WatchProgressRequest{},
 	}}
 	var targetRevision int64
 	var deadline time.Time
 	for sleep(ctx, progressInterval) {
+		if time.Since(w.movedAt) >= watchMoveInterval && w.store.distances.Load().findNearer(memberIndex) != memberIndex {
+			return errNearerMember
+		}
 		committed, err := w.store.refreshKnownRevision(ctx)
 		if err != nil {
 			return err

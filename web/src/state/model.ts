@@ -225,7 +225,7 @@ export interface Target {
 
 /** Paces the dials of the unlikely targets. */
 export interface Sweep {
-  readonly startedAt: number;
+  startedAt: number;
   /** The time of the last dial, or `startedAt`. */
   dialedAt: number;
   /** Follows that dial if no node answers. */
@@ -236,6 +236,8 @@ export interface Sweep {
   answeredUntil: number;
   /** Skips the wait for the next dial. */
   isDue?: boolean;
+  /** Set until the first dial. */
+  isRecoveryNodeNext?: boolean;
 }
 
 export interface Leave {

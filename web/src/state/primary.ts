@@ -127,6 +127,7 @@ function handleHeartbeat(client: AttachedClient, heartbeat: Heartbeat): void {
   primary.isDegraded = heartbeat.degraded;
   primary.searchUrl = heartbeat.search_url;
   if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
+  if (heartbeat.recovery_url) client.welcome.recovery_url = heartbeat.recovery_url;
   if (heartbeat.link) nameStandby(client, client.welcome, heartbeat.link);
 }
 

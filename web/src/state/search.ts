@@ -7,7 +7,7 @@ import { findLink, hasReceivedWithin, isReady } from "./link.js";
 import type { Attempt, Client, Search, Target } from "./model.js";
 import { isOwnerResponsive, observeEpoch } from "./primary.js";
 import { isProbing } from "./probe.js";
-import { advanceSweep, ANSWER_RETENTION_MS, createSweep, SWEEP_DELAY_MS } from "./sweep.js";
+import { advanceSweep, ANSWER_RETENTION_MS, createSweep, startWithRecoveryNode, SWEEP_DELAY_MS } from "./sweep.js";
 import { addJitter, addSuspect, addTarget, isLikely, isServed, needsHello } from "./targets.js";
 import { ABANDON_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
@@ -72,6 +72,9 @@ function createSearch(client: Client, { isRedirected = false, delay = 0 } = {}):
   addLikelyTarget(welcome?.node.url ?? seeds[0], "owner", isRedirected);
   addSuspect(search, welcome?.node.incarnation);
   for (const url of [...(welcome?.fallback_urls ?? []), ...seeds]) addTarget(search, url);
+  if (welcome?.recovery_url && welcome.fallback_urls?.[1] === welcome.recovery_url && !isRedirected && !isProbing(client)) {
+    startWithRecoveryNode(search.sweep, client.primary?.isIsolated === true);
+  }
   return search;
 }
 

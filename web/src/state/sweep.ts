@@ -13,6 +13,10 @@ import { REDIAL_INTERVAL_MS, SEARCH_TICK_INTERVAL_MS } from "./timers.js";
 export const SWEEP_DELAY_MS = 300;
 /** Replaces `SWEEP_DELAY_MS` while a replica serves the client. */
 const SERVED_SWEEP_DELAY_MS = 3000;
+/** Replaces `SWEEP_DELAY_MS` if the first dial goes to the room's recovery node. The standby answers a ping in that time. */
+const RECOVERY_DELAY_MS = 100;
+/** Follows that dial. A node of another region can answer in that time. */
+const RECOVERY_HEAD_START_MS = 600;
 /** The time between two dials grows by `SWEEP_GROWTH`, from this to twice `ANSWERED_SWEEP_SPACING_MS`, or less in a join. */
 const MIN_SWEEP_SPACING_MS = 100;
 const SWEEP_GROWTH = 1.25;
@@ -35,6 +39,13 @@ export function createSweep(client: Client, startedAt: number): Sweep {
   const answeredSpacing = addJitter(client, ANSWERED_SWEEP_SPACING_MS);
   const maxSpacing = client.welcome ? 2 * answeredSpacing : REDIAL_INTERVAL_MS;
   return { startedAt, dialedAt: startedAt, spacing: SWEEP_DELAY_MS, maxSpacing, answeredSpacing, answeredUntil: 0 };
+}
+
+/** Takes a new sweep. An isolated owner answers, but may be cut off together with its standby. */
+export function startWithRecoveryNode(sweep: Sweep, isOwnerIsolated: boolean): void {
+  sweep.spacing = RECOVERY_DELAY_MS;
+  sweep.isDue = isOwnerIsolated;
+  sweep.isRecoveryNodeNext = true;
 }
 
 /**
@@ -60,8 +71,12 @@ export function advanceSweep(client: Client, search: Search): void {
   } else if (uptime >= getNextDialTime(client, sweep) && maySendSweepHello(client, search) && dialNextTarget(client, search)) {
     const isFirstDial = sweep.dialedAt === sweep.startedAt;
     sweep.spacing = isFirstDial ? MIN_SWEEP_SPACING_MS : Math.min(sweep.spacing * SWEEP_GROWTH, sweep.maxSpacing);
+    if (sweep.isRecoveryNodeNext) {
+      sweep.startedAt = uptime;
+      sweep.spacing = RECOVERY_HEAD_START_MS;
+    }
     sweep.dialedAt = uptime;
-    sweep.isDue = false;
+    sweep.isDue = sweep.isRecoveryNodeNext = false;
   }
 }
 

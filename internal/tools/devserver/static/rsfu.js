@@ -2093,6 +2093,7 @@ function handleHeartbeat(client, heartbeat) {
   primary.isDegraded = heartbeat.degraded;
   primary.searchUrl = heartbeat.search_url;
   if (heartbeat.fallback_urls) client.welcome.fallback_urls = heartbeat.fallback_urls;
+  if (heartbeat.recovery_url) client.welcome.recovery_url = heartbeat.recovery_url;
   if (heartbeat.link) nameStandby(client, client.welcome, heartbeat.link);
 }
 function sendRequests(client) {
@@ -2162,6 +2163,8 @@ function addJitter({ config }, delay) {
 // src/state/sweep.ts
 var SWEEP_DELAY_MS = 300;
 var SERVED_SWEEP_DELAY_MS = 3e3;
+var RECOVERY_DELAY_MS = 100;
+var RECOVERY_HEAD_START_MS = 600;
 var MIN_SWEEP_SPACING_MS = 100;
 var SWEEP_GROWTH = 1.25;
 var ANSWERED_SWEEP_SPACING_MS = 1e3;
@@ -2175,6 +2178,11 @@ function createSweep(client, startedAt) {
   const answeredSpacing = addJitter(client, ANSWERED_SWEEP_SPACING_MS);
   const maxSpacing = client.welcome ? 2 * answeredSpacing : REDIAL_INTERVAL_MS;
   return { startedAt, dialedAt: startedAt, spacing: SWEEP_DELAY_MS, maxSpacing, answeredSpacing, answeredUntil: 0 };
+}
+function startWithRecoveryNode(sweep, isOwnerIsolated) {
+  sweep.spacing = RECOVERY_DELAY_MS;
+  sweep.isDue = isOwnerIsolated;
+  sweep.isRecoveryNodeNext = true;
 }
 function redialOwner(client) {
   const { search, uptime } = client;
@@ -2193,8 +2201,12 @@ function advanceSweep(client, search) {
   } else if (uptime >= getNextDialTime(client, sweep) && maySendSweepHello(client, search) && dialNextTarget(client, search)) {
     const isFirstDial = sweep.dialedAt === sweep.startedAt;
     sweep.spacing = isFirstDial ? MIN_SWEEP_SPACING_MS : Math.min(sweep.spacing * SWEEP_GROWTH, sweep.maxSpacing);
+    if (sweep.isRecoveryNodeNext) {
+      sweep.startedAt = uptime;
+      sweep.spacing = RECOVERY_HEAD_START_MS;
+    }
     sweep.dialedAt = uptime;
-    sweep.isDue = false;
+    sweep.isDue = sweep.isRecoveryNodeNext = false;
   }
 }
 function getNextDialTime(client, sweep) {
@@ -2276,6 +2288,9 @@ function createSearch(client, { isRedirected = false, delay = 0 } = {}) {
   addLikelyTarget(welcome?.node.url ?? seeds[0], "owner", isRedirected);
   addSuspect(search, welcome?.node.incarnation);
   for (const url of [...welcome?.fallback_urls ?? [], ...seeds]) addTarget(search, url);
+  if (welcome?.recovery_url && welcome.fallback_urls?.[1] === welcome.recovery_url && !isRedirected && !isProbing(client)) {
+    startWithRecoveryNode(search.sweep, client.primary?.isIsolated === true);
+  }
   return search;
 }
 function createLimitedSearch(client, onlyUrl) {

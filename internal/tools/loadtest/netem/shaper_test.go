@@ -46,7 +46,7 @@ func TestRateLimitQueuesAndThenDropsDatagrams(t *testing.T) {
 }
 
 func TestLowestActiveRateLimitApplies(t *testing.T) {
-	var link shaper
+	link := newDelayShaper(0)
 	now := time.Now()
 	measureTransmission := func() time.Duration {
 		now = now.Add(time.Minute)

@@ -100,7 +100,7 @@ func (s *Scanner) scanLine(nodeIndex int, line []byte) {
 		s.ownership.StaleWritesRefused++
 	case "room claimed":
 		switch entry.Reason {
-		case store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable, store.ClaimIsolated, store.ClaimEvacuation, store.ClaimOrphan:
+		case store.ClaimLapse, store.ClaimCrash, store.ClaimSuspected, store.ClaimUnreachable, store.ClaimIsolated, store.ClaimEvacuation, store.ClaimOrphan, store.ClaimRegionLost:
 			s.ownership.Takeovers++
 		case store.ClaimRebalance, store.ClaimReturn:
 			s.ownership.Rebalances++

@@ -24,7 +24,7 @@ func (i *injection) applyToRegion() error {
 		leader, err := i.cluster.FindStoreLeader(i.phase)
 		if err != nil {
 			i.warnf("%s at %s was skipped, because the store had no leader", i.Action, i.At)
-			return nil //nolint:nilerr // Only the end of the measured phase ends the search.
+			return nil
 		}
 		region = i.scenario.Cluster.Regions.GetMemberRegion(leader)
 	}

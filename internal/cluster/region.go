@@ -1,0 +1,199 @@
+package cluster
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/health"
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
+	"github.com/wovenleaf/rsfu/internal/store"
+)
+
+const (
+	// recoveryBalanceInterval separates the checks of the rooms' recovery nodes.
+	recoveryBalanceInterval = 2 * time.Second
+	// callRoundTrips are those of a call that needs a new connection: TCP, TLS and the request.
+	callRoundTrips = 3
+	// homeClaimTimeout is how long the first join of a room without a home region waits for the claim that sets it.
+	homeClaimTimeout = time.Second
+)
+
+// NodeMeasured is the Input with a new round trip to a partner in another region.
+type NodeMeasured struct {
+	Incarnation string
+	RoundTrip   time.Duration
+}
+
+func (input NodeMeasured) applyTo(a *Agent) {
+	if node := a.directory.nodes[input.Incarnation]; node != nil {
+		node.roundTrip = input.RoundTrip
+	}
+}
+
+// RegionsChanged is the Effect that describes the other regions, for logs and metrics. It follows a change of their
+// names, their round trips or whether they are lost.
+type RegionsChanged struct{ Regions []placement.Region }
+
+func (RegionsChanged) isEffect() {}
+
+// regionState is what a node keeps about the other regions. It stays empty on a node without a region.
+type regionState struct {
+	*placement.Regions
+	// reported is the value of the last RegionsChanged.
+	reported        []placement.Region
+	recoveryTargets []placement.RecoveryTarget
+	nextBalanceAt   time.Duration
+	// displacedRoomCount is the number of running rooms with another home region, as of the last balancing.
+	displacedRoomCount int64
+}
+
+func (r *regionState) isLocal(node *nodeEntry) bool {
+	return !r.IsRemote(node.Region)
+}
+
+// getCallDelay returns what the distance to node, which may be nil, can add to the duration of a call.
+func (r *regionState) getCallDelay(node *nodeEntry) time.Duration {
+	return callRoundTrips * r.getRoundTrip(node)
+}
+
+func (r *regionState) getRoundTrip(node *nodeEntry) time.Duration {
+	if node == nil {
+		return 0
+	}
+	return r.GetRoundTrip(node.Region)
+}
+
+// selectRemotePartners returns the partners in other regions. nodes are all registered ones, and peers those that can take rooms.
+func (r *regionState) selectRemotePartners(self store.NodeRecord, nodes, peers []*nodeEntry) (partners []*nodeEntry) {
+	regionsByURL, peersByRegion, localCount := map[string]string{}, map[string][]*nodeEntry{}, 1
+	for _, node := range nodes {
+		regionsByURL[node.URL] = cmp.Or(node.Region, self.Region)
+	}
+	regionsByURL[self.URL] = self.Region
+	for _, node := range peers {
+		if r.isLocal(node) {
+			localCount++
+		} else {
+			peersByRegion[node.Region] = append(peersByRegion[node.Region], node)
+		}
+	}
+	ring := health.NewRing(regionsByURL)
+	for _, region := range slices.Sorted(maps.Keys(peersByRegion)) {
+		partners = append(partners, health.SelectRemotePartners(ring, self.URL, peersByRegion[region], getNodeURL, localCount)...)
+	}
+	return partners
+}
+
+func getNodeURL(node *nodeEntry) string {
+	return node.URL
+}
+
+// advanceRegions updates the view of the regions, the distance to the store, and the rooms' recovery nodes.
+func (a *Agent) advanceRegions() {
+	r := &a.regions
+	if a.config.Region == "" {
+		return
+	}
+	a.permit.SetStoreRoundTrip(a.lease.getRoundTrip())
+	r.Update(func(yield func(placement.Node) bool) {
+		for _, node := range a.directory.nodes {
+			if !yield(a.describeForPlacement(node)) {
+				return
+			}
+		}
+	})
+	if remote := r.ListRemote(); !slices.EqualFunc(remote, r.reported, placement.Region.HasSameState) {
+		r.reported, r.nextBalanceAt = remote, 0
+		a.emit(RegionsChanged{Regions: remote})
+	}
+	if a.uptime >= r.nextBalanceAt || a.nodesChanged {
+		r.nextBalanceAt = a.uptime + recoveryBalanceInterval
+		a.balanceRecoveryNodes()
+	}
+}
+
+func (a *Agent) balanceRecoveryNodes() {
+	r := &a.regions
+	var partners []placement.Node
+	for _, node := range a.partners {
+		if !r.isLocal(node) {
+			partners = append(partners, a.describeForPlacement(node))
+		}
+	}
+	running := a.listLargestRooms(func(*runningRoom) bool { return true })
+	rooms := make([]placement.RecoveryRoom, len(running))
+	for index, room := range running {
+		rooms[index] = placement.RecoveryRoom{Load: room.load + newRoomLoad, URL: room.recoveryURL}
+	}
+	r.recoveryTargets, r.displacedRoomCount = r.WeighRecoveryTargets(partners), 0
+	placement.BalanceRecoveryURLs(rooms, r.recoveryTargets)
+	for index, room := range running {
+		if r.IsRemote(room.homeRegion) {
+			r.displacedRoomCount++
+		}
+		if rooms[index].URL != room.recoveryURL {
+			room.recoveryURL = rooms[index].URL
+			a.sendStatus(room)
+		}
+	}
+}
+
+// hasLostBothReplicas reports whether the owner of a room and its standby are in a lost region. The client that waits
+// tells that from a cut between the regions. A join names no standby, which is in the owner's region if that has another node.
+func (a *Agent) hasLostBothReplicas(owner store.Node, waiting waitingClient) bool {
+	node := a.directory.nodes[owner.Incarnation]
+	if node == nil || !a.regions.IsLost(node.Region) {
+		return false
+	}
+	if standby := a.peersByURL[waiting.standbyURL]; standby != nil {
+		return a.regions.IsLost(standby.Region)
+	}
+	return waiting.standbyURL != a.self.URL && (waiting.standbyURL != "" || a.regions.Get(node.Region).NodeCount > 1)
+}
+
+// buildHomeClaim returns a claim with the home region that the first join of a room gives it.
+func (a *Agent) buildHomeClaim(previous RoomID, reason store.ClaimReason, held *heldHello) *store.Claim {
+	claim := a.buildClaim(previous, reason, nil)
+	if claim.HomeRegion = cmp.Or(held.Claims.Region, a.config.Region); held.Claims.Node == a.self.Name {
+		claim.HomeRegion = a.config.Region
+	}
+	return claim
+}
+
+// awaitsHomeRegion reports whether held is the first join of a room that a moderation command has created.
+func (a *Agent) awaitsHomeRegion(entry ownerEntry, held *heldHello) bool {
+	running := a.running[entry.Room]
+	return a.config.Region != "" && entry.HomeRegion == "" && running.size.ParticipantCount == 0 && a.uptime-held.arrivedAt < homeClaimTimeout
+}
+
+// preferNearbyNodes returns those of nodes that can take running and are in this region, or else in the region of its recovery
+// node. If there are none, or none of nodes is remote, it returns all.
+func (a *Agent) preferNearbyNodes(nodes []*nodeEntry, running *runningRoom, canTake func(*nodeEntry) bool) []*nodeEntry {
+	if !slices.ContainsFunc(nodes, func(node *nodeEntry) bool { return !a.regions.isLocal(node) }) {
+		return nodes
+	}
+	recovery := a.peersByURL[running.recoveryURL]
+	return preferNodes(nodes, canTake, a.regions.isLocal, func(node *nodeEntry) bool { return recovery != nil && node.Region == recovery.Region })
+}
+
+// groupPeersByRegion returns planner.Snapshot.Peers and planner.Snapshot.RemoteRegions.
+func (a *Agent) groupPeersByRegion(describeNode func(*nodeEntry) planner.Node) (local []planner.Node, remote []planner.RemoteRegion) {
+	for _, node := range filterNodes(a.peers, a.regions.isLocal) {
+		local = append(local, describeNode(node))
+	}
+	for _, region := range a.regions.ListNearest() {
+		described := planner.RemoteRegion{Name: region.Name}
+		var nodes []placement.Node
+		for _, node := range filterNodes(a.peers, func(node *nodeEntry) bool { return node.Region == region.Name }) {
+			peer := describeNode(node)
+			peer.IsHealthy = peer.IsHealthy && !region.IsLost()
+			described.Peers, nodes = append(described.Peers, peer), append(nodes, a.describeForPlacement(node))
+		}
+		described.AdmittedShare = placement.ComputeAdmittedShare(nodes)
+		remote = append(remote, described)
+	}
+	return local, remote
+}
