@@ -38,7 +38,7 @@ type serverCommand struct {
 
 	Security node.Security     `embed:"" group:"Security"`
 	Rooms    node.RoomSettings `embed:"" group:"Rooms"`
-	Shadow   node.Shadow       `embed:"" group:"Experiments"`
+	Moving   node.Moving       `embed:"" group:"Experiments"`
 
 	MediaIP          []netip.Addr `default:"127.0.0.1" placeholder:"IP" help:"Addresses that the media port binds: IPv4, IPv6 or one of each. Default: 127.0.0.1."`
 	AdvertiseMediaIP []netip.Addr `placeholder:"IP" help:"Addresses to which clients send media, in order of preference. Default: --media-ip."`
@@ -85,7 +85,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		AdminListenAddress: c.AdminListen,
 		Security:           c.Security,
 		RoomSettings:       c.Rooms,
-		Shadow:             c.Shadow,
+		Moving:             c.Moving,
 		StoreEndpoints:     c.Store,
 		Key:                key,
 		KeyPath:            c.KeyFile,

@@ -33,17 +33,22 @@ func (r *router) applyActivation(activation table.Activation) {
 	if activation == r.activation {
 		return
 	}
+	wasActivated := r.isActivated()
 	if r.activation, r.activatedAt = activation, r.now; !r.isActivated() {
 		r.tailProbesEndAt = r.now.Add(rtpstream.MaxRepairAge)
+	} else {
+		r.room.standbyMirror.releaseGrants(r.now, false)
 	}
-	defer r.endMirrors()
 	for _, p := range r.peers {
 		p.startAnnouncement()
-		if r.isActivated() {
+		switch {
+		case !r.isActivated():
+			p.session.Estimator.CancelProbe()
+		case p.mirror == nil || !p.mirror.isInherited && !wasActivated:
 			p.expectKeyframes()
 			p.expectStoppedClocks()
-		} else {
-			p.session.Estimator.CancelProbe()
+		case !p.mirror.isInherited:
+			p.expectRestarts()
 		}
 	}
 }
@@ -54,6 +59,15 @@ func (p *peer) expectKeyframes() {
 		u.ExpectKeyframe(p.router.now)
 		u.scheduleFeedback()
 	}
+}
+
+// expectRestarts is expectKeyframes for a room that has claimed itself, usually because of a lost standby. Its publishers
+// have then never left, and a still screen must not be asked for a keyframe.
+func (p *peer) expectRestarts() {
+	for _, u := range p.uplinks {
+		u.ExpectRestart()
+	}
+	p.expectStoppedClocks()
 }
 
 // expectStoppedClocks covers a publisher that returns to this node. Firefox stops the RTP clock of audio on an unused link.
@@ -75,7 +89,7 @@ func (r *router) isDeactivated() bool { return !r.isActivated() && !r.activatedA
 
 func (p *peer) startAnnouncement() {
 	r := p.router
-	if !p.isActive || !r.isActivated() || r.now.Sub(r.activatedAt) >= announcementPeriod {
+	if !p.isActive || p.entry.IsReplaced || !r.isActivated() || r.now.Sub(r.activatedAt) >= announcementPeriod {
 		return
 	}
 	if !p.announcement.isQueued {

@@ -38,10 +38,6 @@ type Config struct {
 	// Watchdog, if set, checks the dispatcher and the workers.
 	Watchdog *watchdog.Watchdog
 
-	// MovesTransports encrypts under index grants, and makes a room that is activated continue the transports that were
-	// mirrored to it. It is off because no replica can hand a negotiation over yet; see journal/decisions/stream-state.md.
-	MovesTransports bool
-
 	// nominalWorkerCount is the number of workers to which their utilization refers.
 	nominalWorkerCount int
 }

@@ -181,7 +181,7 @@ func TestForwardingDoesNotAllocate(t *testing.T) {
 func TestMemoryPerTransportIsSmall(t *testing.T) {
 	const participantCount = 40
 	// Without feedback, the caches and the send histories have their maximum sizes.
-	for sendsFeedback, maxBytes := range map[bool]int{false: 123_000, true: 71_000} {
+	for sendsFeedback, maxBytes := range map[bool]int{false: 124_300, true: 72_300} {
 		room := newSteppedRoom(t, participantCount)
 		room.sendsFeedback = sendsFeedback
 		room.drainSockets() // Allocates the clients' receive buffers.

@@ -1,10 +1,12 @@
 package forward
 
 import (
+	"math"
 	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/layers"
+	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
@@ -19,6 +21,9 @@ const maxCachedKeyframeAge = time.Second
 type downlink struct {
 	peer  *peer
 	track *track
+	// grant is nil unless the transport may move. steadyStream is its stream while a packet needs only ExtendRun.
+	grant        *grantedStream
+	steadyStream *mirror.Stream
 	// isPaused withholds a stream that is hidden, or for which the subscriber's link or this node has no capacity.
 	isPaused bool
 	// mayStartFromCache holds for the first downlinks of a resumed transport, until they can send.
@@ -44,7 +49,14 @@ func (p *peer) reconcileDownlinks(streams []table.Stream) {
 }
 
 func (p *peer) openDownlink(stream table.Stream) *downlink {
-	d := &downlink{Sender: *p.session.OpenSender(stream), peer: p, track: p.router.getTrack(stream)}
+	d := &downlink{peer: p, track: p.router.getTrack(stream, p.group)}
+	if p.mirror == nil {
+		d.Sender = *p.session.OpenSender(stream)
+	} else {
+		g := p.mirror.getGrant(stream.SSRC)
+		d.Sender = g.newSender(stream)
+		g.attachDownlink(d)
+	}
 	d.mayStartFromCache = p.isResuming && stream.IsVideo()
 	d.track.downlinks = append(d.track.downlinks, d)
 	d.restoreKeyframeBudget()
@@ -64,7 +76,11 @@ func (p *peer) closeDownlink(d *downlink) {
 	if p.pacer != nil {
 		p.pacer.RemoveStream(&d.Sender)
 	}
-	p.session.CloseSender(&d.Sender)
+	if d.grant != nil {
+		d.grant.detachDownlink()
+	} else {
+		p.session.CloseSender(&d.Sender)
+	}
 }
 
 func (d *downlink) canSend() bool { return d.peer.isActive && !d.isPaused && d.peer.router.isPermitted }
@@ -73,9 +89,14 @@ func (d *downlink) canSend() bool { return d.peer.isActive && !d.isPaused && d.p
 // received earlier, for example while it was muted, are never sent.
 func (d *downlink) restartFromSource() {
 	d.trimPacedPackets()
+	d.endPinning()
 	useCache := d.mayStartFromCache
 	d.mayStartFromCache, d.isReplaying = useCache && !d.peer.isActive, false
 	if d.track.source == nil {
+		return
+	}
+	if d.track.source.isResendingVideo() {
+		d.Restart(math.MaxUint64)
 		return
 	}
 	d.Restart(d.track.source.NextIndex())
@@ -94,7 +115,7 @@ func (d *downlink) startFromCache() (started bool) {
 		return false
 	}
 	d.Restart(index)
-	d.backfillPackets(index)
+	d.backfillPackets(index, maxBackfillCount)
 	return true
 }
 
@@ -106,26 +127,26 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 	wasWaiting := d.IsWaiting()
 	packet, ok := d.Rewrite(d.peer.router.now, source)
 	if !ok {
-		if d.IsWaiting() {
+		if d.IsWaiting() && !d.track.source.isResendingVideo() {
 			d.requestStartKeyframe()
 		}
 		return
 	}
 	d.repeatPreviousAudio(packet)
-	if d.grantPacket(&packet) {
+	if d.maySend(&source, &packet) {
 		d.peer.queueRTP(&d.Sender, packet)
 	}
 	if wasWaiting {
-		d.backfillPackets(source.Index + 1)
+		d.backfillPackets(source.Index+1, maxBackfillCount)
 	}
 }
 
-// backfillPackets sends the source packets from firstIndex on, which arrived before the stream started.
-func (d *downlink) backfillPackets(firstIndex uint64) {
+// backfillPackets sends up to maxCount source packets from firstIndex on, which arrived before the stream started.
+func (d *downlink) backfillPackets(firstIndex, maxCount uint64) {
 	now, u := d.peer.router.now, d.track.source
-	for index := firstIndex; index < min(u.NextIndex(), firstIndex+maxBackfillCount); index++ {
+	for index := firstIndex; index < min(u.NextIndex(), firstIndex+maxCount); index++ {
 		if source, found := u.cache.Find(now, index); found {
-			if packet, ok := d.Rewrite(now, source); ok {
+			if packet, ok := d.Rewrite(now, source); ok && d.maySend(&source, &packet) {
 				d.queueCachedPacket(packet)
 				u.extendRetention()
 			}
@@ -141,16 +162,18 @@ func (d *downlink) retransmitPacket(sequenceNumber uint16, isSpeculative bool) {
 	if !p.shedding.repairs.AllowsRepair(&p.router.shedding.directive, d.Stream().IsVideo()) || d.repairFromPacer(sequenceNumber) {
 		return
 	}
-	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok {
+	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok && d.mayRepeat(packet.Index) {
 		p.countRetransmission()
 		packet.IsSpeculative = isSpeculative
 		d.queueCachedPacket(packet)
+	} else if !ok && !isSpeculative && d.track.source.outage != nil {
+		d.fetchPacket(sequenceNumber)
 	}
 }
 
-// queueCachedPacket drops a copy that the subscriber does not expect.
+// queueCachedPacket takes a packet that the grant has allowed. It drops a copy that the subscriber does not expect.
 func (d *downlink) queueCachedPacket(packet rtpstream.Packet) {
-	if (!packet.ID.IsCopy() || d.peer.mergesCopy(packet.ID) || d.peer.entry.UsesAudioCopies) && d.grantPacket(&packet) {
+	if !packet.ID.IsCopy() || d.peer.mergesCopy(packet.ID) || d.peer.entry.UsesAudioCopies {
 		d.peer.queueRTP(&d.Sender, d.peer.router.worker.retainPacket(packet))
 	}
 }

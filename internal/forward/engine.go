@@ -39,6 +39,7 @@ type Engine struct {
 	startedAt    time.Time
 	lastReadAt   atomic.Int64
 	mirrorCounts mirrorCounts
+	mirrorLedger mirrorLedger
 	counters     [counterCount]atomic.Int64
 
 	// ctx ends in Close, and with it the handshakes and TCP connections.

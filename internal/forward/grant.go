@@ -4,155 +4,221 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pion/rtcp"
-
-	"github.com/wovenleaf/rsfu/internal/platform/securerand"
 	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
-const (
-	// maxHoldDuration is how long a new mapping waits for the end of a pin, before it skips the pinned numbers.
-	maxHoldDuration = 40 * time.Millisecond
-	// Advance packets precede a stream's packets until a report confirms them. Their interval doubles between these.
-	minAdvanceInterval, maxAdvanceInterval = 10 * time.Millisecond, 320 * time.Millisecond
-)
+// A new mapping waits this long for the standby to end the pin, and then skips the pinned numbers. Video waits longer,
+// because its skip costs a keyframe.
+const maxAudioHoldDuration, maxVideoHoldDuration = 60 * time.Millisecond, 150 * time.Millisecond
 
-// grantedStream is the right to send on one SSRC.
+// grantedStream is a moving transport's right to send on one SSRC.
 type grantedStream struct {
-	*mirror.Downlink
-	advanceInterval time.Duration
-	nextAdvanceAt   time.Time
+	// stream is nil if this replica has no such right. The SSRC must then be replaced.
+	stream *mirror.Stream
+	ssrc   uint32
+	peer   *peerMirror
+	// downlink is nil since closedAt. The next one follows position.
+	downlink *downlink
+	closedAt time.Time
+	position rtpstream.Position
+
+	hold      hold
+	advance   advance
+	isWatched bool
 }
 
-// heldDownlink has withheld the packets of source from firstIndex on.
-type heldDownlink struct {
-	*downlink
-	source     *uplink
-	firstIndex uint64
-	heldAt     time.Time
+// hold withholds the packets of source from firstIndex on, of which the grant has refused the first as number under mapping.
+// source is nil while there is none.
+type hold struct {
+	source             *uplink
+	firstIndex, number uint64
+	mapping            mirror.Mapping
+	startedAt          time.Time
 }
 
-// ReceiveClaim tells the room that this replica has won the claim that ended previousEpoch. It must precede SetMirror for the
-// new epoch.
-func (r *Room) ReceiveClaim(previousEpoch int64) {
-	r.submitTask(func() {
-		if m := r.router.mirror; m != nil && r.engine.config.MovesTransports {
-			m.sender.ReceiveClaim(r.router.now, previousEpoch)
-			r.router.redirectMirror(nil)
-		}
-	})
-}
-
-// redirectMirror is setMirror for grants that are in use, and so outlive a standby.
-func (r *router) redirectMirror(config *MirrorConfig) {
-	m := r.getMirror()
-	next := MirrorConfig{}
-	if config != nil && config.Epoch == r.activation.Epoch {
-		next = MirrorConfig{Epoch: config.Epoch, Send: config.Send}
+// getGrant returns the inherited, reopened or new grant of ssrc.
+func (m *peerMirror) getGrant(ssrc uint32) *grantedStream {
+	if g := m.grants[ssrc]; g != nil {
+		return g
 	}
-	m.MirrorConfig, m.isCalling, m.redirectCount = next, false, m.redirectCount+1
-	m.sender.Redirect(next.Epoch)
+	return m.addGrant(ssrc, m.OpenStreamAt(ssrc))
 }
 
-func (r *router) getMirror() *roomMirror {
-	if r.mirror == nil {
-		r.mirror = &roomMirror{router: r, sender: mirror.NewSender(0, securerand.New()), peers: map[*peer]*peerMirror{}}
-	}
-	return r.mirror
+func (m *peerMirror) addGrant(ssrc uint32, stream *mirror.Stream) *grantedStream {
+	g := &grantedStream{stream: stream, ssrc: ssrc, peer: m, closedAt: m.peer.router.now}
+	m.grants[ssrc] = g
+	m.MarkStreamsChanged()
+	g.watch()
+	return g
 }
 
-// startGrants follows the handshake, and precedes the first encrypted packet.
-func (p *peer) startGrants() {
-	if p.engine.config.MovesTransports {
-		m := p.router.getMirror()
-		m.addPeer(p, m.sender.OpenTransport(p.getAssociation()))
-		p.session.SetFeedbackSSRC(p.mirror.AllocateFeedbackSSRC())
-	}
-}
-
-// getGrant returns nil if this replica may not send on d's SSRC.
-func (d *downlink) getGrant() *grantedStream {
-	mirrored, ssrc := d.peer.mirror, d.Stream().SSRC
-	if mirrored == nil || !d.peer.engine.config.MovesTransports {
-		return nil
-	}
-	if mirrored.grants[ssrc] == nil {
-		if opened := mirrored.OpenGrantedDownlink(ssrc); opened != nil {
-			mirrored.grants[ssrc] = &grantedStream{Downlink: opened}
+// newSender returns the Sender of a downlink that is about to be attached.
+func (g *grantedStream) newSender(stream table.Stream) rtpstream.Sender {
+	var nextNumber uint64
+	if g.stream != nil {
+		if nextNumber = g.stream.NextNumber(); !g.stream.IsGranted() {
+			nextNumber, _ = g.stream.FindUsableNumber(nextNumber, mirror.Mapping{})
 		}
 	}
-	return mirrored.grants[ssrc]
+	return rtpstream.NewSenderAt(stream, nextNumber, g.position)
 }
 
-// grantPacket takes every packet that d is about to send, and reports whether it may.
-func (d *downlink) grantPacket(packet *rtpstream.Packet) (isAllowed bool) {
-	r := d.peer.router
-	if !r.engine.config.MovesTransports {
-		d.mirrorPacket(*packet)
+func (g *grantedStream) attachDownlink(d *downlink) {
+	g.downlink, d.grant = d, g
+	g.applyRollover()
+}
+
+func (g *grantedStream) applyRollover() {
+	if d := g.downlink; d != nil && g.stream != nil {
+		d.steadyStream, d.Rollover = nil, rtpstream.Rollover{Offset: g.stream.RolloverOffset(), FirstIndex: g.stream.FirstNumber()}
+	}
+}
+
+func (g *grantedStream) detachDownlink() {
+	d := g.downlink
+	d.endPinning()
+	g.downlink, g.closedAt, g.position, g.hold = nil, d.peer.router.now, d.GetPosition(), hold{}
+	g.watch()
+}
+
+// endPinning precedes or follows a change of d's mapping. If the standby learns of that before the next packet, none waits.
+func (d *downlink) endPinning() {
+	if g := d.grant; g != nil && g.stream != nil {
+		if g.stream.IsPinning() || d.steadyStream != nil {
+			g.peer.MarkPositionChanged(g.ssrc)
+			g.peer.room.hasChanges = true
+		}
+		d.steadyStream = nil
+		g.stream.SetPinning(false)
+	}
+}
+
+// getMapping returns the mapping under which d has rewritten source to packet.
+func (d *downlink) getMapping(source, packet *rtpstream.Packet) mirror.Mapping {
+	u := d.track.source
+	if u.mirrorSource.TransportID == 0 || !d.ForwardsEveryFrame() || len(packet.Payload) != len(source.Payload) {
+		return mirror.Mapping{}
+	}
+	offsets := rtpstream.Offsets{Index: packet.Index - source.Index, Timestamp: packet.Timestamp - source.Timestamp, Shift: packet.Shift}
+	return mirror.Mapping{Source: u.mirrorSource, Offsets: offsets}
+}
+
+// maySend takes every packet that d has rewritten from source, and reports whether its grant, if any, allows it.
+func (d *downlink) maySend(source, packet *rtpstream.Packet) bool {
+	if d.grant == nil {
 		return true
 	}
-	granted, isNewest := d.getGrant(), packet.Index+1 == d.GetNextIndex()
-	if granted == nil {
+	mapping := d.getMapping(source, packet)
+	return d.steadyStream != nil && d.steadyStream.ExtendRun(packet.Index, mapping) || d.grant.assignNumber(source.Index, packet.Index, mapping)
+}
+
+// mayRepeat is maySend for a retransmission.
+func (d *downlink) mayRepeat(number uint64) bool {
+	if g := d.grant; g != nil {
+		return g.stream != nil && g.repeatNumber(number)
+	}
+	return true
+}
+
+func (g *grantedStream) repeatNumber(number uint64) (isAllowed bool) {
+	if _, isAllowed = g.stream.RepeatNumber(number); isAllowed {
+		g.sendAdvancePackets()
+	}
+	return isAllowed
+}
+
+func (g *grantedStream) assignNumber(sourceIndex, number uint64, mapping mirror.Mapping) (isAllowed bool) {
+	d, stream := g.downlink, g.stream
+	switch {
+	case stream == nil:
+		return false
+	case number < stream.NextNumber():
+		return g.repeatNumber(number)
+	case g.hold.source == d.track.source:
+		g.hold.firstIndex = min(g.hold.firstIndex, sourceIndex)
 		return false
 	}
-	wasDeferred := granted.IsDeferred()
-	if granted.GrantPacket(r.now, packet, d.getMapping(), isNewest) {
-		d.sendAdvancePackets(granted)
-		return true
+	previousMapping, _ := stream.GetRun()
+	if g.hold.source == nil {
+		_, isAllowed = stream.AssignIndex(number, mapping)
 	}
-	if offsets, _ := d.GetOffsets(); granted.IsDeferred() && !wasDeferred {
-		r.heldDownlinks = append(r.heldDownlinks, heldDownlink{d, d.track.source, packet.Index - offsets.Index, r.now})
+	if !isAllowed {
+		g.startHold(hold{d.track.source, sourceIndex, number, mapping, d.peer.router.now})
+		return false
 	}
-	return false
+	if mapping != previousMapping || d.steadyStream == nil && len(stream.AdvanceIndexes()) == 0 {
+		g.peer.MarkPositionChanged(g.ssrc)
+	}
+	g.peer.MarkStreamsChanged()
+	stream.SetPinning(d.track.simulcast == nil || d.level.Spatial == d.track.layer)
+	if d.steadyStream = nil; len(stream.AdvanceIndexes()) == 0 {
+		d.steadyStream = stream
+	}
+	if stream.CountRemainingNumbers() < minReclaimCount {
+		g.watch()
+	}
+	g.sendAdvancePackets()
+	return true
 }
 
-func (d *downlink) sendAdvancePackets(granted *grantedStream) {
-	p, indexes := d.peer, granted.AdvanceIndexes()
-	if len(indexes) == 0 {
-		granted.advanceInterval = 0
-	} else if !p.router.now.Before(granted.nextAdvanceAt) {
-		granted.advanceInterval = min(max(2*granted.advanceInterval, minAdvanceInterval), maxAdvanceInterval)
-		granted.nextAdvanceAt = p.router.now.Add(granted.advanceInterval)
-		for _, index := range indexes {
-			p.router.worker.sendDatagram(p.session.EncryptAdvance(make([]byte, 0, 64), d.Stream().SSRC, index), p.address)
-		}
+func (g *grantedStream) startHold(next hold) {
+	d, m := g.downlink, g.peer.room
+	if g.hold.source == nil {
+		m.held = append(m.held, d)
+	}
+	g.hold = next
+	if d.endPinning(); d.isBlockedByPin() {
+		m.isUrgent = true
+		m.counts.Holds++
 	}
 }
 
-func (d *downlink) confirmAdvance(report rtcp.ReceptionReport) {
-	if granted := d.getGrant(); granted != nil {
-		granted.ReceiveHighestIndex(uint64(report.LastSequenceNumber))
+// isBlockedByPin reports whether only the current standby's acknowledgement separates d from its withheld packets.
+func (d *downlink) isBlockedByPin() bool {
+	g := d.grant
+	if g.downlink != d || g.hold.source == nil || !g.stream.IsGranted() || !g.peer.IsGranted() || !g.peer.room.isSending() {
+		return false
 	}
+	number, found := g.stream.FindUsableNumber(g.hold.number, g.hold.mapping)
+	return found && number != g.hold.number
 }
 
 // releaseHeldDownlinks sends the withheld packets from the cache, once their pin has ended or has been skipped.
-func (r *router) releaseHeldDownlinks() {
-	var due []heldDownlink
-	r.heldDownlinks = slices.DeleteFunc(r.heldDownlinks, func(held heldDownlink) bool {
-		isDue := !held.getGrant().IsDeferred() || r.now.Sub(held.heldAt) >= maxHoldDuration
-		if isDue {
-			due = append(due, held)
+func (m *roomMirror) releaseHeldDownlinks() {
+	if len(m.held) == 0 {
+		return
+	}
+	r, held := m.router, slices.Clone(m.held)
+	m.held = m.held[:0]
+	for _, d := range held {
+		maxDuration := maxAudioHoldDuration
+		if d.Stream().IsVideo() {
+			maxDuration = maxVideoHoldDuration
 		}
-		return isDue
-	})
-	for _, held := range due {
-		if r.engine.callGuarded(held.release) {
-			held.peer.disable()
+		if d.isBlockedByPin() && r.now.Sub(d.grant.hold.startedAt) < maxDuration {
+			m.held = append(m.held, d)
+		} else if d.grant.downlink == d && r.engine.callGuarded(d.grant.releaseHold) {
+			d.peer.disable()
 		}
 	}
 }
 
-func (held heldDownlink) release() {
-	d, granted := held.downlink, held.getGrant()
-	isCurrent := d.peer.downlinks[d.Stream().SSRC] == d && d.canSend() && d.track.source == held.source && !d.IsWaiting()
-	if granted.IsDeferred() {
-		number, found := granted.SkipAhead(d.GetNextIndex())
-		if isCurrent = isCurrent && found; isCurrent {
-			d.SkipTo(number, held.firstIndex)
-		}
+func (g *grantedStream) releaseHold() {
+	d, ended := g.downlink, g.hold
+	if g.hold = (hold{}); !d.canSend() || d.track.source != ended.source || ended.source == nil || d.IsWaiting() {
+		return
 	}
-	if isCurrent {
-		d.backfillPackets(held.firstIndex)
+	if number, found := g.stream.FindUsableNumber(ended.number, ended.mapping); !found {
+		g.watch()
+		return
+	} else if number != ended.number {
+		number, _ = g.stream.FindUsableNumber(max(number, d.GetNextIndex()), mirror.Mapping{})
+		d.SkipTo(number, ended.firstIndex)
+		g.peer.room.counts.Skips++
+	}
+	if d.backfillPackets(ended.firstIndex, rtpstream.MaxOutageCount); d.IsWaiting() {
+		d.requestStartKeyframe()
 	}
 }

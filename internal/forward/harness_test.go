@@ -180,7 +180,7 @@ type testClient struct {
 func (c *testClient) startConn() {
 	c.conn = mediaclient.Connect(mediaclient.Config{
 		Certificate: c.certificate,
-		MayMove:     c.room.engine.config.MovesTransports,
+		MayMove:     c.entry.MayMove,
 		Local:       sdp.Endpoint{Ufrag: c.entry.RemoteUfrag},
 		Remote:      c.getServerEndpoint(),
 		Dial: func(ctx context.Context, network, address string) (net.Conn, error) {

@@ -146,7 +146,7 @@ func (d *downlink) replayCopies(maxAge, urgentAge time.Duration) {
 	}
 	for index := d.offerCopies(firstIndex, u.findFirstRecentIndex(firstIndex, urgentAge)); index < endIndex; index++ {
 		if source, found := u.cache.Find(now, index); found {
-			if packet, ok := d.Rewrite(now, source); ok {
+			if packet, ok := d.Rewrite(now, source); ok && d.maySend(&source, &packet) {
 				d.peer.engine.incrementCounter(hedgedPackets)
 				d.queueCachedPacket(packet)
 			}
@@ -164,7 +164,9 @@ func (d *downlink) offerCopies(firstIndex, endIndex uint64) (nextIndex uint64) {
 	if lastIndex, sentAt, _ := d.GetLastPacket(); endIndex <= firstIndex || !found || lastIndex != 0 || !sentAt.IsZero() {
 		return firstIndex
 	}
-	d.Rewrite(now, first)
+	if packet, ok := d.Rewrite(now, first); ok && !d.maySend(&first, &packet) {
+		return firstIndex
+	}
 	return endIndex
 }
 

@@ -2,9 +2,11 @@ package forward
 
 import (
 	"slices"
+	"time"
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 )
 
@@ -21,6 +23,24 @@ type labelBindings struct {
 	usedSSRCs map[uint32]bool
 	// rtxSSRCByLabel has the last SSRC that retransmitted each layer.
 	rtxSSRCByLabel map[table.Label]uint32
+	// changedAt is when the last SSRC was bound to an uplink.
+	changedAt time.Time
+}
+
+func (b *labelBindings) bindSSRC(label table.Label, ssrc uint32) {
+	if b.usedSSRCs == nil {
+		b.ssrcByLabel, b.rtxSSRCByLabel, b.usedSSRCs = map[table.Label]uint32{}, map[table.Label]uint32{}, map[uint32]bool{}
+	}
+	b.ssrcByLabel[label], b.usedSSRCs[ssrc] = ssrc, true
+}
+
+// restoreBindings takes those of the transport's previous replica.
+func (b *labelBindings) restoreBindings(bindings []mirror.Binding) {
+	for _, binding := range bindings {
+		if b.bindSSRC(binding.Label, binding.SSRC); binding.RTXSSRC != 0 {
+			b.rtxSSRCByLabel[binding.Label], b.usedSSRCs[binding.RTXSSRC] = binding.RTXSSRC, true
+		}
+	}
 }
 
 // resolveUplinks returns uplinks with the SSRCs that are bound, and without those that still have none.
@@ -55,10 +75,8 @@ func (p *peer) bindUplink(ssrc uint32, datagram []byte) *uplink {
 	if index < 0 {
 		return nil
 	}
-	if b.usedSSRCs == nil {
-		b.ssrcByLabel, b.rtxSSRCByLabel, b.usedSSRCs = map[table.Label]uint32{}, map[table.Label]uint32{}, map[uint32]bool{}
-	}
-	b.ssrcByLabel[b.uplinks[index].Label], b.usedSSRCs[ssrc] = ssrc, true
+	b.bindSSRC(b.uplinks[index].Label, ssrc)
+	b.changedAt = p.router.now
 	p.router.applyTable(p.router.table)
 	return p.uplinks[ssrc]
 }

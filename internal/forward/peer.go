@@ -26,8 +26,10 @@ type peer struct {
 	// pacer is nil unless the link is limited, or was until recently.
 	pacer *pacing.Pacer
 	queue sendQueue
-	// mirror is nil unless router.mirror has the peer.
+	// mirror is nil unless the transport may move and has keys.
 	mirror *peerMirror
+	// group is that of the table's entry, already while applyEntry runs.
+	group uint32
 	// audioRepeater is nil unless the client has recently reported lost audio.
 	audioRepeater *rtpstream.AudioRepeater
 

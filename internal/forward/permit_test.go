@@ -75,7 +75,7 @@ func startCachedStream(t *testing.T) (*steppedRoom, *downlink) {
 	room.sendsFeedback = true
 	room.installKeys()
 	room.advanceTime(2 * frameInterval)
-	return room, room.router.getTrack(room.entries[0].Uplinks[0].Stream).downlinks[0]
+	return room, room.router.getTrack(room.entries[0].Uplinks[0].Stream, 0).downlinks[0]
 }
 
 func TestCachedPacketsAreNotSentDuringOrAfterALapse(t *testing.T) {

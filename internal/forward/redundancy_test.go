@@ -75,7 +75,7 @@ func TestClientWithoutParityGetsTheFirstLastAndLatePacketsTwice(t *testing.T) {
 	room := newSteppedRoom(t, 2)
 	room.installKeys()
 	room.runIdleBatches(time.Second, room.router.activation)
-	source := room.router.getTrack(room.entries[0].Uplinks[0].Stream).source
+	source := room.router.getTrack(room.entries[0].Uplinks[0].Stream, 0).source
 	room.router.processBatch(room.worker, room.now, &inputBatch{tasks: []func(){func() {
 		for _, index := range []uint64{0, 1, 3, 4, 2} {
 			source.forwardPacket(rtpstream.Packet{Index: index, RandomAccess: index == 0, Marker: index == 4})

@@ -16,15 +16,18 @@ func (w repeatingWriter) WriteDatagram(datagram []byte) {
 	w.worker.WriteDatagram(datagram)
 }
 
-// selectRTCPWriter repeats a keyframe request, because its loss would cost a subscriber a round trip and more.
+// selectRTCPWriter repeats a keyframe request and a repeatedPacket, because their loss would cost a subscriber a round trip and more.
 func (w *worker) selectRTCPWriter(packets []rtcp.Packet) transport.DatagramWriter {
-	if w.destination.tcp == nil && slices.ContainsFunc(packets, isKeyframeRequest) {
+	if w.destination.tcp == nil && slices.ContainsFunc(packets, needsRepetition) {
 		return repeatingWriter{w}
 	}
 	return w
 }
 
-func isKeyframeRequest(packet rtcp.Packet) bool {
-	_, isRequest := packet.(*rtcp.PictureLossIndication)
-	return isRequest
+func needsRepetition(packet rtcp.Packet) bool {
+	switch packet.(type) {
+	case *rtcp.PictureLossIndication, repeatedPacket:
+		return true
+	}
+	return false
 }

@@ -78,7 +78,7 @@ func (r *replay) queuePackets() {
 			continue
 		}
 		if cached, found := source.cache.Find(now, d.replayIndex); found {
-			if packet, ok := d.Rewrite(now, cached); ok {
+			if packet, ok := d.Rewrite(now, cached); ok && d.maySend(&cached, &packet) {
 				d.queueCachedPacket(packet)
 				r.chargeBytes(len(packet.Payload))
 			}

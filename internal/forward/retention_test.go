@@ -17,7 +17,7 @@ func startConfirmedStream(t *testing.T) (*steppedRoom, *downlink) {
 	room.installKeys()
 	room.forwardFrames(2)
 	room.payload[0] = 0 // No later packet starts a keyframe.
-	return room, room.router.getTrack(room.entries[0].Uplinks[0].Stream).downlinks[0]
+	return room, room.router.getTrack(room.entries[0].Uplinks[0].Stream, 0).downlinks[0]
 }
 
 func (r *steppedRoom) isCached(d *downlink, index uint64) bool {
@@ -52,7 +52,7 @@ func TestOnlyUnconfirmedPacketsStayCached(t *testing.T) {
 		room := newSteppedRoom(t, 2)
 		room.sendsFeedback = true
 		room.connectPeers()
-		d := room.router.getTrack(room.entries[0].Uplinks[0].Stream).downlinks[0]
+		d := room.router.getTrack(room.entries[0].Uplinks[0].Stream, 0).downlinks[0]
 		index := d.track.source.NextIndex()
 		room.sendsFeedback = sendsFeedback
 		room.advanceTime(2 * time.Second)

@@ -91,7 +91,7 @@ func (r *Room) Update(next table.Table) { r.submitTable(next, false) }
 func (r *Room) Close() {
 	r.submitTable(table.Table{}, true)
 	r.SetMirror(nil)
-	r.standbyMirror.discardState(true)
+	r.standbyMirror.releaseGrants(time.Now(), true)
 }
 
 func (r *Room) submitTable(next table.Table, isLast bool) {

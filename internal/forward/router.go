@@ -48,9 +48,10 @@ type router struct {
 	hedgeWindow       hedge.Window
 	hasSilenceReports bool
 	hedgedActivation  table.Activation
-	// mirror is nil unless the room is mirrored to its standby.
-	mirror        *roomMirror
-	heldDownlinks []heldDownlink
+	// mirror is nil until the room has a standby or a transport that may move.
+	mirror *roomMirror
+	// outages are the inherited uplinks that are resending.
+	outages []*uplink
 
 	// worker runs the current batch, which started at now.
 	worker *worker
@@ -81,9 +82,12 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	if !now.Before(r.nextMaintenanceAt) {
 		r.runMaintenance()
 	}
-	r.releaseHeldDownlinks()
 	r.receiveDatagrams(batch.datagrams)
 	r.advanceReplays()
+	if r.mirror != nil {
+		r.mirror.releaseHeldDownlinks()
+		r.repairOutages()
+	}
 	r.feedbackQueue = slices.DeleteFunc(r.feedbackQueue, func(u *uplink) bool {
 		isDone := true
 		if r.engine.callGuarded(func() { isDone = u.sendFeedback() }) {
@@ -96,7 +100,9 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	r.schedulePacers()
 	r.schedulePadding()
 	r.output.flush(w)
-	r.sendMirrorMessage()
+	if r.mirror != nil {
+		r.mirror.finishBatch()
+	}
 }
 
 func (r *router) runMaintenance() {
@@ -112,11 +118,15 @@ func (r *router) runMaintenance() {
 	r.announceSpeakers()
 	r.quality.update(r)
 	r.closeSilenceReports()
+	if r.mirror != nil {
+		r.mirror.runMaintenance()
+	}
 }
 
 // needsTimer reports whether a batch must run within rtpstream.FeedbackInterval even if nothing arrives.
 func (r *router) needsTimer() bool {
-	return r.isPacing || r.now.Before(r.tailProbesEndAt) || len(r.feedbackQueue)+len(r.announcementQueue)+len(r.replays)+len(r.heldDownlinks) > 0
+	return r.isPacing || r.now.Before(r.tailProbesEndAt) || len(r.feedbackQueue)+len(r.announcementQueue)+len(r.replays)+len(r.outages) > 0 ||
+		r.mirror.needsTimer()
 }
 
 // applyTable makes the room match next. Streams that did not change keep their state.
@@ -129,6 +139,7 @@ func (r *router) applyTable(next table.Table) {
 	r.peers = make(map[peerKey]*peer, len(next.Transports))
 	r.peersByUfrag = make(map[string]*peer, len(next.Transports))
 	sources := make(map[*track]*uplink, len(r.tracks))
+	var started *takeover
 	for _, entry := range next.Transports {
 		key := peerKey{entry.ID, entry.RemoteFingerprint}
 		p := previousPeers[key]
@@ -139,6 +150,9 @@ func (r *router) applyTable(next table.Table) {
 		r.peers[key] = p
 		for credentials := range entry.ListCredentials {
 			r.peersByUfrag[credentials.Ufrag] = p
+		}
+		if p.group = entry.Group; p.needsInheritance(&entry) {
+			started = r.inheritTransport(started, p, &entry)
 		}
 		for _, uplink := range entry.Uplinks {
 			p.session.ExpectInbound(uplink.Stream)
@@ -156,6 +170,12 @@ func (r *router) applyTable(next table.Table) {
 	}
 	r.updateTracks(sources)
 	r.applyActivation(next.Activation)
+	if r.mirror != nil {
+		r.mirror.applyTable()
+	}
+	if started != nil && len(started.peers) > 0 {
+		started.finishInheritance()
+	}
 }
 
 // updateTracks gives each track its source, and deletes the tracks to which no stream refers.
@@ -168,9 +188,9 @@ func (r *router) updateTracks(sources map[*track]*uplink) {
 	}
 }
 
-// getTrack returns the track of stream, which it creates if necessary.
-func (r *router) getTrack(stream table.Stream) *track {
-	key := trackKey{stream.TrackID, stream.Codec, stream.Layer}
+// getTrack returns the track of stream within group, which it creates if necessary.
+func (r *router) getTrack(stream table.Stream, group uint32) *track {
+	key := trackKey{stream.TrackID, stream.Codec, stream.Layer, group}
 	if r.tracks[key] == nil {
 		r.tracks[key] = &track{}
 	}

@@ -33,9 +33,14 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 			u.ReceiveSenderReport(p.router.now, report)
 		}
 	}
+	if p.mirror != nil && feedback.TransportFeedback != nil {
+		p.mirror.receiveTransportFeedback(feedback.TransportFeedback)
+	}
 	for _, report := range feedback.ReceptionReports {
 		if d := p.downlinks[report.SSRC]; d != nil {
-			d.confirmAdvance(report)
+			if d.confirmAdvance(report) {
+				report.FractionLost = 0
+			}
 			if source := d.track.source; source != nil && !source.Stream().IsVideo() {
 				source.subscriberLoss.AddReport(p.router.now, report.FractionLost)
 				p.recordAudioLoss(report)
@@ -71,7 +76,9 @@ func (p *peer) sendReports() {
 	now := p.router.now
 	var receptionReports []rtcp.ReceptionReport
 	for _, u := range p.uplinks {
-		receptionReports = u.appendReport(receptionReports)
+		if !u.delaysReport() {
+			receptionReports = u.appendReport(receptionReports)
+		}
 	}
 	packets := p.session.AppendReceiverReports(nil, receptionReports)
 	for _, d := range p.downlinks {

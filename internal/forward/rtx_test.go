@@ -280,10 +280,12 @@ func TestContinuedUplinkAcceptsTheOutagesRTXBeforeAnyOriginal(t *testing.T) {
 	r := newBrowserRoom(t, createBrowserUplink())
 	p := r.router.peers[peerKey{}]
 	u := p.uplinks[browserSSRC]
-	u.Inbound = p.session.ContinueInbound(u.Stream(), 1001)
+	u.Inbound = p.session.ContinueInbound(r.now, u.Stream(), 1001)
+	u.ExpectOutage()
 	r.rtxSequenceNumber = 100
 	r.publisher.SetROC(browserRTXSSRC, 3)
-	p.session.ContinueUnbound(browserRTXSSRC, 3<<16+100)
+	rtxWindow := transport.Window{WindowKey: transport.WindowKey{Kind: transport.WindowKindCount - 1, SSRC: browserRTXSSRC}, NextIndex: 3<<16 + 100}
+	p.session.ContinueLink(r.now, transport.Link{RoundTripTime: time.Millisecond, Windows: []transport.Window{rtxWindow}})
 	for _, sequenceNumber := range []uint16{999, 1200, 1001} {
 		r.sendRTX(r.buildFrame(sequenceNumber, false))
 	}

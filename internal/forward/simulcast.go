@@ -42,6 +42,7 @@ type simulcastConfig struct {
 	isScreen    bool
 	// canOmit is true for a publisher that names its layers by RID, as a browser does. The Go SDK follows only the count.
 	canOmit bool
+	group   uint32
 }
 
 // reconcileSimulcasts runs before the peers open the streams of next.
@@ -50,7 +51,7 @@ func (r *router) reconcileSimulcasts(next table.Table) {
 	for index := range next.Transports {
 		for _, entry := range next.Transports[index].Uplinks {
 			if entry.LayerCount > 0 {
-				configs[entry.TrackID] = simulcastConfig{next.Transports[index].ID, entry.Codec, entry.LayerCount, entry.Screen, entry.Label.RID != ""}
+				configs[entry.TrackID] = simulcastConfig{next.Transports[index].ID, entry.Codec, entry.LayerCount, entry.Screen, entry.Label.RID != "", next.Transports[index].Group}
 			}
 		}
 	}
@@ -70,7 +71,7 @@ func (r *router) reconcileSimulcasts(next table.Table) {
 func (r *router) openSimulcast(trackID string, config simulcastConfig) *simulcast {
 	s := &simulcast{simulcastConfig: config, monitor: layers.NewMonitor(int(config.layerCount), config.isScreen)}
 	for layer := range config.layerCount {
-		t := r.getTrack(table.Stream{TrackID: trackID, Codec: config.codec, Layer: layer})
+		t := r.getTrack(table.Stream{TrackID: trackID, Codec: config.codec, Layer: layer}, config.group)
 		t.simulcast, t.layer, s.tracks = s, layer, append(s.tracks, t)
 	}
 	s.firstTrack = s.tracks[0]
@@ -161,6 +162,7 @@ func (d *downlink) switchSource(next *uplink, keyframeIndex uint64) {
 	}
 	d.moveToTrack(next.track)
 	d.isReplaying = false
+	d.endPinning()
 	d.SwitchSource(keyframeIndex, previousClock, next.ClockReference())
 	if next.track.layer > d.level.Spatial {
 		d.level = layers.Level{Spatial: next.track.layer, Temporal: layers.FullFrameRate}
@@ -196,6 +198,9 @@ func (d *downlink) selectFirstLayer() {
 
 // setLevel keeps d on its layer until a keyframe of the new one arrives, unless it sends nothing anyway.
 func (d *downlink) setLevel(level layers.Level, demand uint8) {
+	if level != d.level {
+		d.endPinning()
+	}
 	d.level, d.demand = level, demand
 	switch target := d.track.simulcast.tracks[level.Spatial]; {
 	case target == d.track:

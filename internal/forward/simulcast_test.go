@@ -202,7 +202,7 @@ func TestUnusedLayersStopAndRestartOnDemandWithoutARequest(t *testing.T) {
 func TestSubscriberLeavesALayerThatThePublisherCannotSend(t *testing.T) {
 	room := newSimulcastRoom(t, 0)
 	room.maxLayerCount = 2
-	room.router.tracks[trackKey{camera, codec.VP8, 2}].requestKeyframe()
+	room.router.tracks[trackKey{camera, codec.VP8, 2, 0}].requestKeyframe()
 	room.sendFrames(time.Second)
 	require.Equal(t, []uint16{360}, room.listHeights())
 	requestCount := room.layers[2].requestCount
@@ -269,6 +269,6 @@ func TestLayersAreOrderedByTheirSize(t *testing.T) {
 
 		room.entries[0].Uplinks = nil
 		room.applyEntries()
-		require.Len(t, room.router.tracks[trackKey{camera, codec.VP8, 0}].downlinks, 3, "a single layer would reach every subscriber")
+		require.Len(t, room.router.tracks[trackKey{camera, codec.VP8, 0, 0}].downlinks, 3, "a single layer would reach every subscriber")
 	}
 }

@@ -37,7 +37,7 @@ func TestIdleStandbySendsNothingAndHoldsNoPackets(t *testing.T) {
 
 	room.advanceTime(time.Second)
 	require.Greater(t, room.engine.Stats().PacketsOut, uint64(14*3*2*packetsPerFrame), "it forwards without an activation")
-	source := room.router.getTrack(room.entries[0].Uplinks[0].Stream)
+	source := room.router.getTrack(room.entries[0].Uplinks[0].Stream, 0)
 	source.requestKeyframe()
 	lastPacketAt := room.now
 	room.runIdleBatches(rtpstream.IdleTimeout+2*reportInterval, table.Activation{})
@@ -74,7 +74,7 @@ func TestActivatedRoomRequestsAKeyframeFromAStaticScreen(t *testing.T) {
 	room.forwardFrames(2)
 	room.runIdleBatches(time.Minute, activation)
 	requestCount := room.engine.Stats().KeyframeRequests
-	room.router.getTrack(room.entries[0].Uplinks[0].Stream).requestKeyframe()
+	room.router.getTrack(room.entries[0].Uplinks[0].Stream, 0).requestKeyframe()
 	room.runIdleBatches(rtpstream.FeedbackInterval, activation)
 	require.Equal(t, requestCount+1, room.engine.Stats().KeyframeRequests)
 }

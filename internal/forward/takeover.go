@@ -1,103 +1,202 @@
 package forward
 
 import (
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
-// outageNACKCount is how many packets after its checkpoint a takeover requests of each uplink, before it knows which exist.
-const outageNACKCount = 128
+// frameNumberMargin exceeds the frames that the previous replica may have sent after its last message. A browser can
+// start at a keyframe with higher numbers, but not at one with numbers that it has seen recently.
+var frameNumberMargin = codec.FrameNumbers{PictureID: 200, TL0Index: 60}
 
-// continueTransports follows an activation. It continues each mirrored transport for which the table has an entry with the
-// same id and no keys of its own. That entry must have the credentials and streams that the previous replica negotiated.
-func (r *router) continueTransports() {
-	s := &r.room.standbyMirror
-	s.mutex.Lock()
-	receiver := s.receiver
-	s.receiver = nil
-	s.mutex.Unlock()
-	if receiver == nil || !r.engine.config.MovesTransports || r.mirror != nil && len(r.mirror.peers) > 0 {
-		return
-	}
-	sender, inherited := receiver.Activate()
-	r.mirror = &roomMirror{router: r, sender: sender, peers: map[*peer]*peerMirror{}}
-	for _, inheritance := range inherited {
-		if p := r.findPeerWithoutKeys(inheritance.TableID); p == nil || !p.inheritTransport(inheritance) {
-			sender.CloseTransport(inheritance.Transport)
-		}
-	}
-	for p := range r.mirror.peers {
-		for _, d := range p.downlinks {
-			d.inheritMapping()
-		}
-	}
+// takeover continues the transports of the room's previous active replica, while the router applies one table.
+type takeover struct {
+	mirror.Checkpoint
+	router *router
+	// peers is keyed by the ids of Checkpoint.Transports.
+	peers map[uint64]*peer
 }
 
-func (r *router) findPeerWithoutKeys(transportID uint64) *peer {
-	for key, p := range r.peers {
-		if key.transportID == transportID && !p.session.HasKeys() && p.handshake == nil {
-			return p
-		}
-	}
-	return nil
+// inheritedPeer is what a peer needs of a takeover when its client reaches this replica.
+type inheritedPeer struct {
+	inheritedAt time.Time
+	// previousFeedbackSSRC and limit are those of the previous replica's transport.Link.
+	previousFeedbackSSRC uint32
+	limit                float64
+	// continued has the first source index of each downlink that continues its pin.
+	continued map[*downlink]uint64
 }
 
-func (p *peer) inheritTransport(inheritance mirror.Inheritance) (isInherited bool) {
+// needsInheritance reports whether entry, which p is about to get, makes p continue another replica's transport.
+func (p *peer) needsInheritance(entry *table.Transport) bool {
+	return entry.Inherits != 0 && !entry.IsPassive && (p.entry.Inherits == 0 || p.entry.IsPassive)
+}
+
+// inheritTransport precedes p.applyEntry. t is nil before the table's first such entry.
+func (r *router) inheritTransport(t *takeover, p *peer, entry *table.Transport) *takeover {
+	if t == nil {
+		t = &takeover{Checkpoint: r.room.standbyMirror.takeCheckpoint(r.now), router: r, peers: map[uint64]*peer{}}
+	}
+	if inheritance := t.Transports[entry.Inherits]; inheritance == nil || t.peers[entry.Inherits] != nil ||
+		inheritance.GetFirstSSRC() != entry.FirstSSRC || p.session.HasKeys() || p.handshake != nil || !t.adoptTransport(p, inheritance) {
+		r.sendGrantRequest(table.GrantRequest{TransportID: entry.ID, HasFailed: true})
+	}
+	return t
+}
+
+func (t *takeover) adoptTransport(p *peer, inheritance *mirror.Inheritance) (isAdopted bool) {
 	keys, err := transport.ImportKeys(inheritance.Keys)
 	if err != nil {
 		return false
 	}
-	s := p.session
+	s, m := p.session, t.router.getMirror()
 	s.SetKeys(keys)
-	s.SetFeedbackSSRC(inheritance.AllocateFeedbackSSRC())
 	s.UsesPacketIDs, s.UsesParity, s.RepeatsDatagrams = inheritance.UsesPacketIDs, inheritance.UsesParity, inheritance.RepeatsDatagrams
-	p.router.mirror.addPeer(p, inheritance.Transport)
-	p.mirror.continued = map[*downlink]uint64{}
-	for ssrc, u := range p.uplinks {
-		// The packets after the checkpoint of a muted uplink may precede its unmute.
-		if checkpoint, progress, found := inheritance.FindUplink(ssrc); found && !checkpoint.Muted && checkpoint.Stream == u.Stream() {
-			u.Inbound, u.track.firstIndex = s.ContinueInbound(u.Stream(), max(progress.NextIndex, checkpoint.FirstIndex)), checkpoint.FirstIndex
-			s.ContinueUnbound(checkpoint.RTXSSRC, progress.NextRTXIndex)
+	s.ContinueLink(inheritance.LinkReceivedAt, inheritance.Link)
+	p.bindings.restoreBindings(inheritance.Bindings)
+	mirrored := m.sender.InheritTransport(inheritance)
+	for _, other := range m.peers {
+		if other.ID() == mirrored.ID() {
+			other.peer.disable() // This node had the transport before, and still has its entry.
 		}
 	}
+	m.addPeer(p, mirrored)
+	p.mirror.isInherited, p.mirror.inherited = true, &inheritedPeer{
+		inheritedAt: t.router.now, previousFeedbackSSRC: inheritance.Link.FeedbackSSRC, limit: float64(inheritance.Link.Limit), continued: map[*downlink]uint64{},
+	}
+	for _, stream := range mirrored.ListStreams() {
+		g := p.mirror.addGrant(stream.SSRC(), stream)
+		g.position = t.estimatePosition(inheritance.Positions[g.ssrc])
+		g.startAdvance()
+	}
+	t.peers[mirrored.ID()] = p
+	m.counts.InheritedTransports++
 	return true
 }
 
-// inheritMapping continues d's segment if that is pinned to its current source. Otherwise d skips ahead.
-func (d *downlink) inheritMapping() {
-	granted, u := d.getGrant(), d.track.source
-	if granted == nil {
+// estimatePosition returns a position that is not before the previous replica's last packet.
+func (t *takeover) estimatePosition(position mirror.Position) rtpstream.Position {
+	if publisher := t.Transports[position.Source.TransportID]; publisher != nil && position.IsFlowing {
+		if source := publisher.Uplinks[position.Source.SSRC]; source != nil {
+			position.FrameNumbers = codec.Info{Numbers: source.Progress.FrameNumbers}.AddShift(position.Shift)
+		}
+	}
+	position.FrameNumbers = codec.Info{Numbers: position.FrameNumbers}.AddShift(frameNumberMargin)
+	return position.Position
+}
+
+// finishInheritance runs once the tracks have their sources, and the router has its activation.
+func (t *takeover) finishInheritance() {
+	for id, p := range t.peers {
+		for ssrc, u := range p.uplinks {
+			if state := t.Transports[id].Uplinks[ssrc]; state != nil && state.Stream == u.Stream() {
+				t.continueUplink(u, state)
+			}
+		}
+	}
+	for id, p := range t.peers {
+		for ssrc, d := range p.downlinks {
+			t.continueDownlink(d, t.Transports[id].Positions[ssrc])
+		}
+	}
+	for _, p := range t.peers {
+		if p.address.IsValid() {
+			p.activate()
+		}
+	}
+	t.router.mirror.publishCounts()
+}
+
+// mayResend reports whether the packets since the checkpoint were sent under the mutes, subscriptions and permit that hold now.
+func (t *takeover) mayResend() bool {
+	r := t.router
+	return t.TableSequence >= r.table.ChangedAt && r.isPermitted && !r.permitStart.After(t.ReceivedAt)
+}
+
+func (t *takeover) continueUplink(u *uplink, state *mirror.InheritedUplink) {
+	now, nextIndex := t.router.now, max(state.Progress.NextIndex, state.FirstIndex)
+	if nextIndex > 0 {
+		u.Inbound, u.frameNumbers = u.peer.session.ContinueInbound(now, u.Stream(), nextIndex), state.Progress.FrameNumbers
+	}
+	if s := u.track.simulcast; s != nil && int(state.Rank) < len(s.tracks) {
+		if u.track.layer != state.Rank {
+			s.swapLayers(u.track.layer, state.Rank)
+		}
+		s.monitor.RestoreLayer(now, state.Rank, state.Measurements.Layer)
+	}
+	if u.track.source != u {
 		return
 	}
-	pin, firstNumber := granted.GetPin()
-	isPinned := u != nil && u.peer.mirror != nil && u.NextIndex() > 0 && pin.TransportID == u.peer.mirror.ID() && pin.SSRC == u.Stream().SSRC
-	if isPinned && d.track.simulcast == nil && !d.isPaused {
-		d.Sender = *rtpstream.ContinueSender(d.Stream(), pin.Offsets, max(firstNumber-pin.Index, d.track.firstIndex), u.NextIndex())
-		d.peer.mirror.continued[d] = u.NextIndex()
-	} else if number, found := granted.SkipAhead(0); found {
-		d.SkipTo(number, 0)
+	u.track.discardReceivedPackets()
+	if nextIndex > 0 && !state.Muted && t.mayResend() {
+		u.track.firstIndex, u.outage = state.FirstIndex, &outage{firstIndex: nextIndex, startedAt: t.ReceivedAt, inheritedAt: now}
+		u.RestoreClock(state.MeasuredAt, state.Measurements.Clock)
 	}
+}
+
+// continueDownlink continues d's segment if that is pinned to a source whose outage can be resent. Otherwise d starts a
+// segment above all numbers that the previous replica may have used.
+func (t *takeover) continueDownlink(d *downlink, position mirror.Position) {
+	stream, counts := d.grant.stream, &t.router.mirror.counts
+	if stream == nil {
+		return
+	}
+	pin, firstNumber := stream.GetRun()
+	if u := t.findUplink(position.Source); u != nil && u.track.simulcast != nil && u.track.simulcast == d.track.simulcast {
+		d.moveToTrack(u.track)
+		d.level, d.demand = layers.Level{Spatial: u.track.layer, Temporal: layers.FullFrameRate}, u.track.layer
+		d.applyTemporalLayer()
+	}
+	u := d.track.source
+	if u == nil || u.outage == nil || u.mirrorSource != pin.Source || d.isPaused {
+		if position.IsFlowing {
+			counts.RestartedStreams++
+		}
+		return
+	}
+	d.ContinueSegment(pin.Offsets, max(firstNumber-pin.Index, u.track.firstIndex), u.NextIndex())
+	d.peer.mirror.inherited.continued[d] = u.NextIndex()
+	u.startOutageRepair()
+	counts.ContinuedStreams++
+}
+
+func (t *takeover) findUplink(source mirror.Source) *uplink {
+	if p := t.peers[source.TransportID]; p != nil {
+		return p.uplinks[source.SSRC]
+	}
+	return nil
 }
 
 // resumeContinuedStreams replaces the restarts and keyframe requests of activate when a client first reaches the replica that has
 // inherited its transport.
 func (p *peer) resumeContinuedStreams() (isContinued bool) {
-	if p.mirror == nil || p.mirror.continued == nil {
+	if p.mirror == nil || p.mirror.inherited == nil {
 		return false
 	}
-	for _, u := range p.uplinks {
-		if u.track.source == u {
-			p.queueRTCP(p.session.BuildOutageNACK(u.Inbound, outageNACKCount))
-		}
+	r, inherited := p.router, p.mirror.inherited
+	p.mirror.inherited, r.worker.destination = nil, p.address
+	repeatingWriter{r.worker}.WriteDatagram(p.session.EncryptFence(slices.Grow([]byte(nil), fenceBytes), inherited.previousFeedbackSSRC))
+	if inherited.limit > 0 {
+		p.session.Estimator.AdoptLimit(r.now, inherited.limit)
+		p.startPacer()
 	}
 	for _, d := range p.downlinks {
-		if firstIndex, isPinned := p.mirror.continued[d]; isPinned && !d.IsWaiting() && d.track.source != nil && d.canSend() {
-			d.backfillPackets(firstIndex)
+		firstIndex, isPinned := inherited.continued[d]
+		if isPinned && !d.IsWaiting() && d.track.source != nil && d.canSend() && r.now.Sub(inherited.inheritedAt) < maxReplayAge {
+			d.backfillPackets(firstIndex, rtpstream.MaxOutageCount)
 		} else {
 			d.restartFromSource()
 		}
 	}
-	p.mirror.continued = nil
 	return true
 }
+
+// fenceBytes holds the result of EncryptFence.
+const fenceBytes = 64

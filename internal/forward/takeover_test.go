@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"net"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
-	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 // movingCall has a camera and a microphone with one subscriber each, on real sockets. Each replica is an engine.
@@ -25,7 +23,8 @@ type movingCall struct {
 	active                  *testRoom
 	publishers, subscribers []*testClient
 	// isStandbySilent drops the mirror's messages.
-	isStandbySilent atomic.Bool
+	isStandbySilent *atomic.Bool
+	inheritable     atomic.Pointer[[]table.Inheritable]
 
 	mutex sync.Mutex
 	// datagrams has every SRTP datagram that has reached each subscriber's sockets.
@@ -33,12 +32,8 @@ type movingCall struct {
 	keys      [2][]byte
 }
 
-func startMovingRoom(t *testing.T) *testRoom {
-	return startRoomWithConfig(t, udp.Listen, Config{BindIPs: []netip.Addr{loopbackIP}, MovesTransports: true})
-}
-
 func startMovingCall(t *testing.T) *movingCall {
-	c := &movingCall{t: t, active: startMovingRoom(t)}
+	c := &movingCall{t: t, active: startRoom(t)}
 	for i, trackID := range []string{camera, microphone} {
 		c.publishers, c.subscribers = append(c.publishers, c.active.addPublisher(trackID)), append(c.subscribers, c.active.addSubscriber(trackID))
 		c.subscribers[i].setFilter(func(_ net.Conn, isOutgoing bool, datagram []byte) bool {
@@ -49,6 +44,9 @@ func startMovingCall(t *testing.T) *movingCall {
 			}
 			return false
 		})
+	}
+	for i, client := range c.active.clients {
+		client.entry.Move = table.Move{MayMove: true, FirstSSRC: 100, Signaling: []byte{byte(i)}}
 	}
 	c.active.connectClients()
 	c.active.runOnWorker(func() {
@@ -88,12 +86,14 @@ func (c *movingCall) requireAllPackets() {
 
 // addStandby returns once the standby has acknowledged a pin of both downlinks.
 func (c *movingCall) addStandby() *testRoom {
-	standby := startMovingRoom(c.t)
-	standby.clients, standby.activation = c.active.clients, table.Activation{}
-	standby.applyEntries()
-	c.isStandbySilent.Store(false)
+	standby := startRoom(c.t)
+	standby.clients = c.active.clients
+	standby.SetInheritanceHandler(func(list []table.Inheritable) { c.inheritable.Store(&list) })
+	c.active.applyEntries()
+	isSilent := new(atomic.Bool)
+	c.isStandbySilent = isSilent
 	c.active.SetMirror(&MirrorConfig{Epoch: c.active.activation.Epoch, Send: func(call MirrorCall) {
-		if !c.isStandbySilent.Load() {
+		if !isSilent.Load() {
 			reply, _ := standby.ReceiveMirror(call.Message)
 			call.Finish(reply)
 		}
@@ -103,13 +103,17 @@ func (c *movingCall) addStandby() *testRoom {
 		standby.standbyMirror.mutex.Lock()
 		defer standby.standbyMirror.mutex.Unlock()
 		receiver := standby.standbyMirror.receiver
-		return receiver != nil && receiver.CountPins(uint64(c.publishers[0].sentCount)) == 2
+		return receiver != nil && receiver.CountPins() == 2 && len(*c.inheritable.Load()) == len(standby.clients)
 	})
 	return standby
 }
 
 func (c *movingCall) moveTo(next *testRoom) {
 	next.activation = table.Activation{Epoch: c.active.activation.Epoch, Number: 1}
+	for _, inheritable := range *c.inheritable.Load() {
+		entry := &next.clients[inheritable.Signaling[0]].entry
+		entry.Inherits, entry.FirstSSRC, entry.Vote = inheritable.ID, inheritable.FirstSSRC, 0
+	}
 	next.applyEntries()
 	for _, client := range next.clients {
 		client.conn.MoveTo(next.Candidates())
@@ -119,9 +123,16 @@ func (c *movingCall) moveTo(next *testRoom) {
 
 func (c *movingCall) winClaim() {
 	epoch := c.active.activation.Epoch
-	c.active.ReceiveClaim(epoch)
 	c.active.activation = table.Activation{Epoch: epoch + 1}
-	c.active.runOnWorker(func() {})
+	c.active.applyEntries()
+	requests := make(chan table.GrantRequest, 1000)
+	c.active.SetGrantHandler(func(request table.GrantRequest) { requests <- request })
+	c.active.ReceiveClaim(epoch)
+	for range c.active.clients {
+		request := <-requests
+		require.NotZero(c.t, request.Ballot)
+		c.active.clients[request.TransportID-1].entry.Vote = request.Ballot
+	}
 	c.active.applyEntries()
 }
 

@@ -7,6 +7,7 @@ type trackKey struct {
 	id    string
 	codec codec.Codec
 	layer uint8
+	group uint32
 }
 
 // track connects a publisher's uplink to its subscribers' downlinks.
@@ -37,7 +38,9 @@ func (t *track) setSource(source *uplink) {
 // discardReceivedPackets makes sure that no packet that the source has received so far is sent.
 func (t *track) discardReceivedPackets() {
 	if t.source != nil {
-		t.firstIndex = t.source.NextIndex()
+		if t.firstIndex = t.source.NextIndex(); t.source.ExpectsOutage() {
+			t.source.IgnoreOutage()
+		}
 	}
 	t.restartDownlinks()
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
+	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
@@ -34,6 +35,13 @@ type uplink struct {
 	newestCopyID rtpstream.PacketID
 	// retentionExtendedUntil is zero until the first extendRetention.
 	retentionExtendedUntil time.Time
+
+	// mirrorSource is zero unless the transport may move. frameNumbers are those of the last packet that had any.
+	mirrorSource mirror.Source
+	frameNumbers codec.FrameNumbers
+	// outage is nil unless the uplink is inherited. isResending lasts until its packets have arrived.
+	outage      *outage
+	isResending bool
 }
 
 func (p *peer) reconcileUplinks(entries []table.Uplink) {
@@ -48,7 +56,8 @@ func (p *peer) reconcileUplinks(entries []table.Uplink) {
 }
 
 func (p *peer) openUplink(stream table.Stream) *uplink {
-	u := &uplink{Inbound: p.session.OpenInbound(stream), peer: p, track: p.router.getTrack(stream)}
+	u := &uplink{Inbound: p.session.OpenInbound(stream), peer: p, track: p.router.getTrack(stream, p.group)}
+	u.identifySource()
 	u.track.uplinkCount++
 	p.engine.index.addSSRC(stream.SSRC, p)
 	return u
@@ -95,7 +104,7 @@ func (p *peer) receiveRTP(datagram *datagram) error {
 	default:
 		u.measureBitrate(plaintext.Packet, datagram)
 		u.detectSpeech(&plaintext.RTP.Header, len(plaintext.Packet.Payload))
-		u.forwardAndSample(p.router.worker.retainPacket(plaintext.Packet), datagram.data, plaintext.IsNewest)
+		u.forwardPacket(p.router.worker.retainPacket(plaintext.Packet))
 	}
 	return nil
 }
@@ -117,7 +126,7 @@ func (p *peer) decryptRTP(datagram *datagram, plaintext *transport.Plaintext) (*
 func (u *uplink) measureBitrate(packet rtpstream.Packet, datagram *datagram) {
 	now, datagramBytes := u.peer.router.now, len(datagram.data)
 	switch {
-	case packet.Part == codec.Padding, u.Stream().IsVideo() && u.keyframeFilter.IsOccasional(now, packet), u.IsInStartFrame(now, packet):
+	case packet.Part == codec.Padding, u.isResending, u.Stream().IsVideo() && u.keyframeFilter.IsOccasional(now, packet), u.IsInStartFrame(now, packet):
 	case u.keyframeFilter.IsKeyframe(now, packet):
 		u.keyframeMeter.AddDatagram(now, datagramBytes)
 	default:
@@ -145,7 +154,10 @@ func (u *uplink) forwardPacket(packet rtpstream.Packet) {
 		return
 	}
 	u.endCopying(packet)
-	if s := u.track.simulcast; s != nil {
+	if packet.HasNumbers {
+		u.frameNumbers = packet.Numbers
+	}
+	if s := u.track.simulcast; s != nil && !u.isResending {
 		s.receivePacket(u, packet)
 	}
 	var repairHorizon time.Duration

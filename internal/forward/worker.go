@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/icetcp"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
@@ -31,6 +32,7 @@ type worker struct {
 	streams   subscriberStreams
 	responder transport.Responder
 	plaintext transport.Plaintext
+	arrivals  congestion.ArrivalSet
 }
 
 func newWorker(engine *Engine) *worker {

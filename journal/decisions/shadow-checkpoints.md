@@ -7,7 +7,7 @@ A node has mutes, pauses, layer switches and dropped frames, so it was unknown h
 
 ## Design
 
-[docs/media.md](../../docs/media-failover.md#shadow-checkpoints) lists what is sent. `internal/rtc/mirror` has both ends, and runs the real [index grants](index-grants.md) beside the forwarding.
+The [moving transport](stream-state.md) has replaced this mode, which commit 6e0c39f4 still has. `internal/rtc/mirror` has both ends, and runs the real [index grants](index-grants.md) beside the forwarding.
 
 | Question | Chosen | Rejected |
 | --- | --- | --- |

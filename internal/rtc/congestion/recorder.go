@@ -1,6 +1,7 @@
 package congestion
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -27,6 +28,8 @@ const (
 // value is ready to use.
 type Recorder struct {
 	epoch, reportedAt, arrivedAt time.Time
+	// continuedEpoch, unless it is zero, becomes the epoch at the first arrival.
+	continuedEpoch time.Time
 	// arrivals has the ticks since epoch, or notReceived, of the packets from firstSequenceNumber on.
 	// It ends with a received packet, and has fewer than maxStatusCount lost ones in a row.
 	arrivals            []int64
@@ -37,7 +40,7 @@ type Recorder struct {
 // RecordArrival ignores a sequence number that has arrived before or was already reported as lost.
 func (r *Recorder) RecordArrival(now time.Time, sequenceNumber uint16) {
 	if r.epoch.IsZero() {
-		r.epoch, r.reportedAt, r.firstSequenceNumber = now, now, sequenceNumber
+		r.epoch, r.reportedAt, r.firstSequenceNumber = cmp.Or(r.continuedEpoch, now), now, sequenceNumber
 	}
 	index := int(int16(sequenceNumber - r.firstSequenceNumber))
 	// Without a silence before it, an old number belongs to a retransmission.

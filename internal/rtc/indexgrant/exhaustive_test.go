@@ -13,7 +13,7 @@ var usesLargeBounds = flag.Bool("large-bounds", false, "search exhaustively with
 
 // bounds limit how often each action occurs in a schedule. Deliveries and activations have no limit.
 type bounds struct {
-	packets, updates, grants, claims, reports, restarts, releases int
+	packets, updates, grants, claims, reports, restarts, releases, restores int
 }
 
 type action struct {
@@ -72,6 +72,7 @@ func listActions(w *world) (actions []action) {
 		}
 		add(" opens a grant", func(b *bounds) *int { return &b.grants }, func(w *world) { w.openGrant(address, len(w.replicas)) })
 		add(" claims", func(b *bounds) *int { return &b.claims }, func(w *world) { w.claimRoom(address) })
+		add(" restores the store", func(b *bounds) *int { return &b.restores }, func(w *world) { w.restoreStore(address) })
 		if len(r.holder.streams) == 0 {
 			continue
 		}
@@ -115,7 +116,7 @@ func appendPacketActions(actions []action, w *world, address int) []action {
 
 // hashWorld adds the hashes of the parts, so that the order of messages and of map entries has no effect.
 func hashWorld(seed maphash.Seed, w *world, remaining bounds) uint64 {
-	sum := hashPair(seed, w.epoch, remaining) + hashMap(seed, 0, w.highestOffsets) + hashMap(seed, 1, w.audit.encrypted) +
+	sum := hashPair(seed, w.epoch, remaining) + hashPair(seed, 8, w.lastBallot) + hashMap(seed, 0, w.highestOffsets) + hashMap(seed, 1, w.audit.encrypted) +
 		hashMap(seed, 2, w.audit.accepted) + hashMap(seed, 3, w.audit.contents) + hashMap(seed, 4, w.audit.receivers)
 	for _, m := range w.messages {
 		sum += maphash.Comparable(seed, m.withoutUpdate())
@@ -137,9 +138,9 @@ func hashWorld(seed maphash.Seed, w *world, remaining bounds) uint64 {
 }
 
 func hashHolder(seed maphash.Seed, h *Holder[int]) uint64 {
-	sum := hashPair(seed, Acknowledgement{h.grant, h.sequence}, h.role) + hashPair(seed, 7, h.pendingUpdate != nil)
+	sum := hashPair(seed, Acknowledgement{h.grant, h.sequence}, h.role) + hashPair(seed, h.hasWonClaim, h.pendingUpdate != nil)
 	for _, s := range h.streams {
-		sum += hashPair(seed, [...]uint64{s.rolloverOffset, s.firstNumber, s.endNumber, s.nextNumber, s.firstRunNumber, uint64(s.runMapping)},
+		sum += hashPair(seed, [...]uint64{s.rolloverOffset, s.firstNumber, s.endNumber, s.nextNumber, s.firstRunNumber, s.steadyEnd, uint64(s.runMapping)},
 			[...]bool{s.isPinningDisabled, s.isGranted, s.advanceIndexes != nil}) + hashPair(seed, s.acknowledged, s.proposed)
 		for i, r := range s.reservations {
 			sum += hashPair(seed, i, r)
@@ -183,6 +184,7 @@ func TestEveryScheduleWithinBoundsPassesTheAudit(t *testing.T) {
 		"a sliding base":    {packets: 2, updates: 1},
 		"a claim":           {packets: 2, claims: 1},
 		"a second standby":  {packets: 1, updates: 1, grants: 1, claims: 1, reports: 1},
+		"two winners":       {packets: 1, claims: 2, restores: 1},
 		"a crashed standby": {packets: 2, restarts: 1, releases: 1},
 	}
 	if *usesLargeBounds {
@@ -192,6 +194,7 @@ func TestEveryScheduleWithinBoundsPassesTheAudit(t *testing.T) {
 			"a claim":           {packets: 2, updates: 2, claims: 1, reports: 1},
 			"a confirmation":    {packets: 3, claims: 1, reports: 1},
 			"a second standby":  {packets: 2, grants: 1, claims: 2, reports: 1},
+			"two winners":       {packets: 3, claims: 2, restores: 1},
 			"a crashed standby": {packets: 3, grants: 1, restarts: 1, releases: 1},
 		}
 	}

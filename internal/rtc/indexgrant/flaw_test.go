@@ -19,6 +19,8 @@ const (
 	identifiesStandbyByNode        flaw = "a grant names a node instead of a replica"
 	acknowledgesAfterActivation    flaw = "an activated standby acknowledges updates"
 	takesRemainderAfterTimeout     flaw = "a replica takes the remainder after a timeout"
+	trustsRestoredStore            flaw = "the claim alone awards the remainder"
+	acceptsAnyHigherBallot         flaw = "the client accepts any higher ballot"
 	startsUnknownStreamAtZero      flaw = "an SSRC without a checkpoint starts at index 0"
 	grantsUnconfirmedStreams       flaw = "a stream is granted before its advance is confirmed"
 	sharesFeedbackSSRC             flaw = "the standby keeps the grantor's SRTCP sender"
@@ -75,6 +77,8 @@ func TestAuditDetectsBrokenDesigns(t *testing.T) {
 		identifiesStandbyByNode:        errNonceReused,
 		acknowledgesAfterActivation:    errNonceReused,
 		takesRemainderAfterTimeout:     errNonceReused,
+		trustsRestoredStore:            errNonceReused,
+		acceptsAnyHigherBallot:         errNonceReused,
 		startsUnknownStreamAtZero:      errNonceReused,
 		grantsUnconfirmedStreams:       errStreamStalled,
 		sharesFeedbackSSRC:             errNonceReused,

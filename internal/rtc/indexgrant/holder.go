@@ -28,6 +28,8 @@ type Holder[M comparable] struct {
 	// grant is the newest one that this replica has opened or received. It has no Token before the first.
 	grant Grant
 	role  role
+	// hasWonClaim tells that only the client's vote separates this replica from the remainder of grant.
+	hasWonClaim bool
 
 	// The remaining fields are a grantor's. pendingUpdate is nil once the update with sequence is acknowledged.
 	sequence      uint64
@@ -50,25 +52,32 @@ func NewHolder[M comparable](ssrcOffset uint32) *Holder[M] {
 	return &Holder[M]{layout: wireLayout, grant: Grant{SSRCOffset: ssrcOffset}}
 }
 
-// AllocateSSRC returns an SSRC that no replica has got before, and that is never granted. SRTCP needs no grant if all of
-// a replica's packets have such an SSRC as their sender.
+// AllocateSSRC returns an SSRC that no replica has got before, from the end of the block. It is never granted. SRTCP needs
+// no grant if all of a replica's packets have such an SSRC as their sender.
 func (h *Holder[M]) AllocateSSRC() (uint32, error) {
 	if h.allocatedCount == ssrcBlockSize {
 		return 0, ErrExhausted
 	}
 	h.allocatedCount++
-	if ssrc := h.getFirstSSRC() + h.allocatedCount - 1; !h.chosenSSRCs[ssrc] {
+	if ssrc := h.GetFirstSSRC() + ssrcBlockSize - h.allocatedCount; !h.chosenSSRCs[ssrc] {
 		return ssrc, nil
 	}
 	return h.AllocateSSRC()
 }
 
-func (h *Holder[M]) getFirstSSRC() uint32 { return h.grant.SSRCOffset + h.blockSerial*ssrcBlockSize }
+// GetFirstSSRC returns the start of this replica's block.
+func (h *Holder[M]) GetFirstSSRC() uint32 { return h.grant.SSRCOffset + h.blockSerial*ssrcBlockSize }
+
+// GetOpenGrant returns the grant that this replica has opened and not closed.
+func (h *Holder[M]) GetOpenGrant() (grant Grant, isOpen bool) { return h.grant, h.role == grantor }
+
+// ListStreams returns the open streams. The caller must not modify the slice.
+func (h *Holder[M]) ListStreams() []*Stream[M] { return h.streams }
 
 // OpenStreamAt is OpenStream for an SSRC that the caller has chosen. It returns nil unless that is an unused one of this
 // replica's block.
 func (h *Holder[M]) OpenStreamAt(ssrc uint32) *Stream[M] {
-	if position := ssrc - h.getFirstSSRC(); position < h.allocatedCount || position >= ssrcBlockSize || h.chosenSSRCs[ssrc] {
+	if position := ssrc - h.GetFirstSSRC(); position >= ssrcBlockSize-h.allocatedCount || h.chosenSSRCs[ssrc] {
 		return nil
 	}
 	if h.chosenSSRCs == nil {
@@ -104,7 +113,7 @@ func (h *Holder[M]) CloseStream(stream *Stream[M]) {
 	if stream.isGranted {
 		h.closedSSRCs = append(h.closedSSRCs, stream.ssrc)
 	}
-	stream.isGranted, stream.endNumber = false, stream.nextNumber
+	stream.isGranted, stream.endNumber, stream.steadyEnd = false, stream.nextNumber, 0
 	stream.firstNumber = stream.endNumber
 	h.streams = slices.DeleteFunc(h.streams, func(s *Stream[M]) bool { return s == stream })
 }
@@ -162,21 +171,44 @@ func (h *Holder[M]) ReceiveRelease(release Release) {
 	}
 }
 
-// ReceiveClaim tells that this replica has won the claim that ended previousEpoch. For each epoch, the caller must tell
-// that to at most one of a transport's holders, ever. The store's compare-and-swap ensures that only while the store has not been
-// lost, restored or force-started, which a node may not have noticed yet. The epoch 0 precedes every creation of a room, and is ignored.
+// ReceiveClaim tells that this replica has won the claim that ended previousEpoch. The store's compare-and-swap tells that to
+// at most one replica, unless the store has been restored. The epoch 0 precedes every creation of a room, and is ignored.
 func (h *Holder[M]) ReceiveClaim(previousEpoch int64) {
+	h.hasWonClaim = h.hasWonClaim || h.role != remainderOwner && previousEpoch == h.grant.Epoch && previousEpoch != 0
+}
+
+// GetBallot returns the ballot that the client must accept before this replica gets the remainder, or 0.
+func (h *Holder[M]) GetBallot() uint32 {
 	switch {
-	case previousEpoch != h.grant.Epoch, previousEpoch == 0:
+	case !h.hasWonClaim:
+		return 0
+	case h.role == grantor:
+		return 2 * h.grant.Serial
+	}
+	return 2*h.grant.Serial + 1
+}
+
+// AcceptsBallot is the client's rule. lastBallot is the last one that it has accepted for the transport, or 0. It thus accepts
+// at most one of the two ballots of a grant.
+func AcceptsBallot(lastBallot, ballot uint32) bool {
+	return ballot == lastBallot || ballot/2 > lastBallot/2
+}
+
+// ReceiveVote takes a ballot that the client has accepted, and reports whether this replica has thereby got the remainder.
+func (h *Holder[M]) ReceiveVote(ballot uint32) (hasWon bool) {
+	switch {
+	case ballot == 0 || ballot != h.GetBallot():
+		return false
 	case h.role == grantor:
 		h.closeGrant((*Stream[M]).reclaimRemainder)
-	case h.role == activatedStandby:
+	default:
 		h.closeGrant((*Stream[M]).takeRemainder)
 	}
+	return true
 }
 
 func (h *Holder[M]) closeGrant(extendStream func(*Stream[M])) {
-	h.role, h.sequence, h.pendingUpdate, h.closedSSRCs = remainderOwner, 0, nil, nil
+	h.role, h.hasWonClaim, h.sequence, h.pendingUpdate, h.closedSSRCs = remainderOwner, false, 0, nil, nil
 	for _, stream := range h.streams {
 		extendStream(stream)
 	}

@@ -1,6 +1,7 @@
 package indexgrant
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -189,10 +190,35 @@ func TestReportOfAnOldPacketDoesNotMakeAStreamGrantable(t *testing.T) {
 	require.Empty(t, c.messages[0].update.Checkpoints)
 }
 
+func TestSecondWinnerOfAnEpochGetsNoRemainder(t *testing.T) {
+	for _, firstAddress := range []int{0, 1} {
+		t.Run(fmt.Sprint("replica ", firstAddress, " wins first"), func(t *testing.T) {
+			c := newCall(t)
+			c.openGrant(0, 1)
+			c.deliverMessages()
+			require.NoError(t, c.activateStandby(1))
+			c.takeRoom(firstAddress)
+			c.sendPackets(firstAddress, 70_000)
+
+			second := c.replicas[1-firstAddress].holder
+			c.restoreStore(1 - firstAddress)
+			c.claimRoom(1 - firstAddress)
+			c.deliverMessages()
+			require.NotZero(t, second.GetBallot(), "it has won the claim")
+			require.ErrorIs(t, second.OpenGrant(Token{9}, 2), ErrNoRemainder)
+			for isSent, err := true, error(nil); isSent; require.NoError(t, err) {
+				stream := c.getStream(1 - firstAddress)
+				isSent, err = c.sendPacket(1-firstAddress, stream, stream.NextNumber(), audioMapping, func() bool { return false })
+			}
+		})
+	}
+}
+
 func TestCreationOfARoomAwardsNoRemainder(t *testing.T) {
 	t.Parallel()
 	holder := NewHolder[int](0)
 	require.NoError(t, holder.OpenGrant(Token{1}, 0))
 	holder.ReceiveClaim(0)
+	require.False(t, holder.ReceiveVote(2))
 	require.ErrorIs(t, holder.OpenGrant(Token{2}, 1), ErrNoRemainder)
 }

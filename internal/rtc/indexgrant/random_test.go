@@ -28,15 +28,19 @@ type randomRun struct {
 	// isPartitioned withholds all updates, while the client and the store still reach every node.
 	isPartitioned bool
 	// liesInReports makes the client send arbitrary feedback, under which only the nonces are audited.
-	liesInReports                  bool
+	liesInReports bool
+	// restoresStore lets an epoch be won twice. The client then votes by the rule.
+	restoresStore bool
+	// recentPackets are the candidates for a retransmission.
+	recentPackets                  []datagram
 	activationPercent, jumpPercent int
 	coverage
 }
 
 // coverage counts the rare situations of a run.
 type coverage struct {
-	takeoverCount, reclaimCount, refusalCount int
-	highestSerial                             uint32
+	takeoverCount, reclaimCount, refusalCount, refusedBallotCount, repeatCount int
+	highestSerial                                                              uint32
 }
 
 func runRandomWorld(seed uint64, f flaw, auditsOnlyNonces bool) (coverage, error) {
@@ -44,6 +48,8 @@ func runRandomWorld(seed uint64, f flaw, auditsOnlyNonces bool) (coverage, error
 	r := randomRun{world: newWorld(units[seed%4], windowSizes[seed%4], f), random: rand.New(rand.NewPCG(seed, 1))}
 	r.liesInReports = f == noFlaw && seed%5 == 0
 	r.audit.ignoresContents, r.activationPercent = auditsOnlyNonces || r.liesInReports, []int{1, 3, 10}[seed%3]
+	r.acceptsEveryBallot, r.restoresStore = r.liesInReports, !r.liesInReports && seed%7 < 3
+	r.onSend = func(d datagram) { r.recentPackets = append(r.recentPackets[max(len(r.recentPackets)-20, 0):], d) }
 	r.jumpPercent = []int{5, 50}[r.random.IntN(2)]
 	for step := range randomStepCount {
 		if err := r.takeStep(); err != nil {
@@ -129,9 +135,16 @@ func (r *randomRun) deliverRandomMessage() error {
 func (r *randomRun) deliverCountedMessage(m message) error {
 	holder := r.replicas[m.address].holder
 	wasGrantor := holder != nil && holder.role == grantor
+	if m.kind == ballotMessage && m.ballot == r.lastBallot^1 && !r.acceptsEveryBallot {
+		r.refusedBallotCount++
+	}
+	messageCount := len(r.messages)
 	err := r.deliverMessage(m)
-	if wasGrantor && m.kind == claimMessage && holder.role == remainderOwner {
+	if wasGrantor && m.kind == voteMessage && holder.role == remainderOwner {
 		r.reclaimCount++
+	}
+	if err == nil && len(r.messages) > messageCount && (m.kind == claimMessage || m.kind == ballotMessage) && r.hasChance(90) {
+		return r.deliverCountedMessage(r.messages[messageCount])
 	}
 	return err
 }
@@ -143,6 +156,10 @@ func (r *randomRun) stepHolder(address int) error {
 	switch {
 	case r.hasChance(10):
 		r.openGrant(address, r.selectOtherAddress(address))
+	case r.hasChance(10) && holder.GetBallot() != 0:
+		r.sendBallot(address)
+	case r.hasChance(3) && r.restoresStore:
+		r.restoreStore(address)
 	case r.hasChance(4) && (holder.grant.Epoch == r.epoch || r.hasChance(2)):
 		r.claimRoom(address)
 		if r.hasChance(95) {
@@ -183,10 +200,21 @@ func (r *randomRun) stepStream(address int, stream *Stream[int]) error {
 		stream.ReceiveReport(Report{number + stream.rolloverOffset, number * r.random.Uint64N(3)})
 	case r.hasChance(20):
 		r.sendReport(address, stream.ssrc)
+	case r.hasChance(15) && len(r.recentPackets) > 0:
+		return r.repeatPacket(&r.replicas[address], stream, r.recentPackets[r.random.IntN(len(r.recentPackets))])
 	default:
 		return r.sendRandomPacket(address, stream)
 	}
 	return nil
+}
+
+func (r *randomRun) repeatPacket(sender *replica, stream *Stream[int], original datagram) error {
+	index, isAllowed := stream.RepeatNumber(original.number)
+	if !isAllowed || original.sender != sender.id || original.ssrc != stream.ssrc {
+		return nil
+	}
+	r.repeatCount++
+	return r.sendFlight(sender, stream, index, original.content, false, func() bool { return false })
 }
 
 // sendRandomPacket prefers the receiver's highest number, and the multiples of a unit, near which the ranges end.
@@ -219,10 +247,12 @@ func TestRandomSchedulesPassTheAudit(t *testing.T) {
 		require.NoError(t, err, "seed %d", seed)
 		total = coverage{
 			total.takeoverCount + run.takeoverCount, total.reclaimCount + run.reclaimCount, total.refusalCount + run.refusalCount,
+			total.refusedBallotCount + run.refusedBallotCount, total.repeatCount + run.repeatCount,
 			max(total.highestSerial, run.highestSerial),
 		}
 	}
 	t.Logf("%+v", total)
-	require.Greater(t, min(total.takeoverCount, total.reclaimCount, total.refusalCount), int(*seedCount))
+	require.Greater(t, min(total.takeoverCount, total.reclaimCount, total.refusalCount, total.repeatCount), int(*seedCount))
+	require.Greater(t, total.refusedBallotCount, int(*seedCount)/10, "both replicas of a grant have won its epoch")
 	require.Greater(t, total.highestSerial, uint32(10))
 }

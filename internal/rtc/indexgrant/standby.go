@@ -38,13 +38,9 @@ func (s *Standby[M]) ReceiveUpdate(update Update[M]) (acknowledgement Acknowledg
 	return Acknowledgement{s.grant, s.sequence}, s.sequence > 0
 }
 
-// FindPin returns the mapping with which the standby may send number on the stream with ssrc, or the zero M. The pin
-// begins at firstNumber.
-func (s *Standby[M]) FindPin(ssrc uint32, number uint64) (mapping M, firstNumber uint64) {
-	if checkpoint := s.checkpoints[ssrc]; number >= checkpoint.FirstPinnedNumber && number < checkpoint.Base+s.layout.pinEnd {
-		return checkpoint.Pin, checkpoint.FirstPinnedNumber
-	}
-	return mapping, 0
+// GetGrant returns the grant, and the start of its block of SSRCs. found is false before the first update.
+func (s *Standby[M]) GetGrant() (grant Grant, firstSSRC uint32, found bool) {
+	return s.grant, s.grant.SSRCOffset + s.grant.Serial*ssrcBlockSize, s.sequence > 0
 }
 
 // Activate ends s and returns its ranges. It returns nil, and changes nothing, if s has no grant or has ended.
@@ -69,10 +65,10 @@ func (s *Standby[M]) Release() (release Release, isReleased bool) {
 	return Release{s.token}, true
 }
 
-// CountPins returns for how many streams FindPin has a mapping at number.
-func (s *Standby[M]) CountPins(number uint64) (count int) {
-	for ssrc := range s.checkpoints {
-		if mapping, _ := s.FindPin(ssrc, number); !isZero(mapping) {
+// CountPins returns how many streams have a pin.
+func (s *Standby[M]) CountPins() (count int) {
+	for _, checkpoint := range s.checkpoints {
+		if !isZero(checkpoint.Pin) {
 			count++
 		}
 	}

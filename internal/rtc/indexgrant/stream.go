@@ -4,15 +4,19 @@ import "slices"
 
 // Stream is a Holder's right to send on one SSRC.
 type Stream[M comparable] struct {
+	// nextNumber is above all numbers that this replica has used. Those from firstRunNumber on have runMapping, which may
+	// continue up to steadyEnd without further checks. ExtendRun reads only these first fields, and so one cache line.
+	runMapping                            M
+	nextNumber, steadyEnd, firstRunNumber uint64
+
 	layout         *layout
 	ssrc           uint32
 	rolloverOffset uint64
 	// The indexes of the numbers from firstNumber up to endNumber belong to this replica alone.
 	firstNumber, endNumber uint64
-	// nextNumber is above all numbers that this replica has used. Those from firstRunNumber on have runMapping.
-	nextNumber, firstRunNumber uint64
-	runMapping                 M
-	isPinningDisabled          bool
+	// firstRepeatedNumber bounds RepeatNumber. The other replica of an earlier grant may have used lower numbers.
+	firstRepeatedNumber uint64
+	isPinningDisabled   bool
 
 	// reservations are the numbers that the other replica of an earlier grant may have used. They last until the
 	// receiver's newest packet is this replica's, and the stream is part of no grant until then.
@@ -64,9 +68,58 @@ func (s *Stream[M]) AssignIndex(number uint64, mapping M) (index uint64, isAllow
 	if mapping != s.runMapping {
 		s.runMapping, s.firstRunNumber = mapping, number
 	}
-	s.nextNumber = max(s.nextNumber, number+1)
+	s.nextNumber, s.steadyEnd = max(s.nextNumber, number+1), s.computeSteadyEnd()
 	return number + s.rolloverOffset, true
 }
+
+// computeSteadyEnd stops at the number from which the base must slide, so that ExtendRun never makes an update necessary.
+func (s *Stream[M]) computeSteadyEnd() uint64 {
+	switch {
+	case s.reservations != nil:
+		return 0
+	case !s.isGranted:
+		return s.endNumber
+	case s.proposed != s.acknowledged, !isZero(s.proposed.Pin) && s.proposed.Pin != s.runMapping:
+		return 0
+	}
+	return s.acknowledged.Base + s.layout.slide - 1
+}
+
+// ExtendRun is a faster AssignIndex for a new number of the current run. If it returns false, the caller uses AssignIndex.
+func (s *Stream[M]) ExtendRun(number uint64, mapping M) (isAllowed bool) {
+	if number < s.nextNumber || number >= s.steadyEnd || mapping != s.runMapping {
+		return false
+	}
+	s.nextNumber = number + 1
+	return true
+}
+
+// RepeatNumber is AssignIndex for a number below NextNumber, with the mapping of the run that contains it. The number must
+// not be one that the caller has skipped in order to start a run.
+func (s *Stream[M]) RepeatNumber(number uint64) (index uint64, isAllowed bool) {
+	if number >= s.nextNumber || number < max(s.firstNumber, s.firstRepeatedNumber) {
+		return 0, false
+	}
+	var mapping M
+	if number >= s.firstRunNumber {
+		mapping = s.runMapping
+	}
+	for r := range s.listReservations {
+		if r.forbids(number, mapping) {
+			return 0, false
+		}
+	}
+	return number + s.rolloverOffset, true
+}
+
+// FirstNumber returns the lowest number that has an index under RolloverOffset.
+func (s *Stream[M]) FirstNumber() uint64 { return s.firstNumber }
+
+// IsGranted reports whether the stream is part of an open grant of this replica, whose standby can end a pin.
+func (s *Stream[M]) IsGranted() bool { return s.isGranted }
+
+// HasReservations reports whether the stream awaits a report, without which it is part of no further grant.
+func (s *Stream[M]) HasReservations() bool { return s.reservations != nil }
 
 // FindUsableNumber returns the lowest number from minNumber on that AssignIndex allows for mapping. If there is none, the
 // stream needs an acknowledgement, the remainder or a new SSRC.
@@ -108,6 +161,9 @@ func (s *Stream[M]) getPinnedRange(checkpoint *Checkpoint[M]) reservation[M] {
 // CountRemainingNumbers returns how many numbers follow the highest used one before the stream's range ends.
 func (s *Stream[M]) CountRemainingNumbers() uint64 { return s.endNumber - s.nextNumber }
 
+// IsPinning returns the value of SetPinning.
+func (s *Stream[M]) IsPinning() bool { return !s.isPinningDisabled }
+
 // SetPinning tells whether checkpoints pin the current mapping, as they do at first. Another mapping can continue without
 // a gap in the numbers only once the standby has acknowledged a checkpoint without a pin.
 func (s *Stream[M]) SetPinning(isEnabled bool) { s.isPinningDisabled = !isEnabled }
@@ -143,7 +199,7 @@ func (s *Stream[M]) discardReservations() {
 			s.firstRunNumber = max(s.firstRunNumber, r.endNumber)
 		}
 	}
-	s.reservations = nil
+	s.reservations, s.firstRepeatedNumber = nil, s.firstRunNumber
 }
 
 // proposeCheckpoint returns the checkpoint for the next update, or false if that needs none.
@@ -156,15 +212,18 @@ func (s *Stream[M]) proposeCheckpoint() (checkpoint Checkpoint[M], isNeeded bool
 		checkpoint.Pin, checkpoint.FirstPinnedNumber = s.runMapping, max(s.firstRunNumber, s.firstNumber)
 	}
 	if !s.isGranted {
-		s.isGranted, s.proposed = true, checkpoint
+		s.isGranted, s.proposed, s.steadyEnd = true, checkpoint, 0
 		s.acknowledgeCheckpoint() // It only restricts the grantor, so it applies before the standby has it.
 		return checkpoint, true
 	}
 	if checkpoint.Base = s.acknowledged.Base; s.nextNumber >= checkpoint.Base+s.layout.slide {
 		checkpoint.Base += s.layout.slide
 	}
-	s.proposed = checkpoint
-	return checkpoint, checkpoint != s.acknowledged
+	if s.proposed = checkpoint; checkpoint == s.acknowledged {
+		return checkpoint, false
+	}
+	s.steadyEnd = 0
+	return checkpoint, true
 }
 
 func (s *Stream[M]) acknowledgeCheckpoint() {
@@ -175,7 +234,7 @@ func (s *Stream[M]) acknowledgeCheckpoint() {
 
 // takeRemainder ends the stream's part in a grant whose standby has sent nothing, or is this replica.
 func (s *Stream[M]) takeRemainder() {
-	s.isGranted, s.endNumber = false, unlimited
+	s.isGranted, s.endNumber, s.steadyEnd = false, unlimited, 0
 	s.acknowledged, s.proposed = Checkpoint[M]{}, Checkpoint[M]{}
 }
 
@@ -195,7 +254,7 @@ func (s *Stream[M]) reclaimRemainder() {
 func newInheritedStream[M comparable](l *layout, checkpoint Checkpoint[M]) *Stream[M] {
 	s := &Stream[M]{
 		layout: l, ssrc: checkpoint.SSRC, rolloverOffset: checkpoint.RolloverOffset, endNumber: checkpoint.Base + l.standbyEnd,
-		runMapping: checkpoint.Pin, firstRunNumber: checkpoint.FirstPinnedNumber,
+		runMapping: checkpoint.Pin, firstRunNumber: checkpoint.FirstPinnedNumber, firstRepeatedNumber: checkpoint.FirstPinnedNumber,
 	}
 	pinned := s.getPinnedRange(&checkpoint)
 	s.reservations = []reservation[M]{pinned, {firstNumber: pinned.endNumber, endNumber: checkpoint.Base + l.grantorEnd}}

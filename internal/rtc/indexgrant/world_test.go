@@ -15,11 +15,16 @@ type world struct {
 	audit    audit
 	replicas []replica
 	epoch    int64
+	// lastBallot is the client's. If acceptsEveryBallot, it ignores the rule.
+	lastBallot         uint32
+	acceptsEveryBallot bool
 	// lastID is that of the newest replica.
 	lastID   int
 	messages []message
 	// highestOffsets has, for each SSRC, the highest rollover offset under which a replica has sent.
 	highestOffsets map[uint32]uint64
+	// onSend, if set, gets each media packet without its index.
+	onSend func(datagram)
 }
 
 // replica is the process at one address. It is a standby, a holder, or both if a flaw keeps its standby.
@@ -42,6 +47,8 @@ const (
 	acknowledgementMessage
 	releaseMessage
 	claimMessage
+	ballotMessage
+	voteMessage
 	reportMessage
 	datagramMessage
 )
@@ -54,7 +61,8 @@ type message struct {
 	acknowledgement Acknowledgement
 	release         Release
 	previousEpoch   int64
-	// recipientID is the replica that gets the reply to its claim.
+	ballot          uint32
+	// recipientID is the replica that gets the reply to its claim or ballot.
 	recipientID int
 	report      Report
 	datagram    datagram
@@ -180,9 +188,24 @@ func (w *world) claimRoom(address int) {
 	r := &w.replicas[address]
 	if w.flaw == takesRemainderAfterTimeout && r.holder != nil {
 		r.holder.ReceiveClaim(r.holder.grant.Epoch)
+		r.holder.ReceiveVote(r.holder.GetBallot())
 	}
 	w.sendMessage(message{kind: claimMessage, address: address, recipientID: r.id, previousEpoch: w.epoch})
 	w.epoch++
+}
+
+// restoreStore rolls the store back to the epoch of the grant at address. No replica notices that.
+func (w *world) restoreStore(address int) {
+	w.epoch = min(w.epoch, max(w.replicas[address].holder.grant.Epoch, 1))
+}
+
+func (w *world) sendBallot(address int) {
+	r := &w.replicas[address]
+	if w.flaw == trustsRestoredStore {
+		r.holder.ReceiveVote(r.holder.GetBallot())
+	} else if ballot := r.holder.GetBallot(); ballot != 0 {
+		w.sendMessage(message{kind: ballotMessage, address: address, recipientID: r.id, ballot: ballot})
+	}
 }
 
 func (w *world) sendReport(address int, ssrc uint32) {
@@ -197,6 +220,11 @@ func (w *world) deliverMessage(m message) error {
 	case m.kind == datagramMessage:
 		_, err := w.audit.receiveDatagram(m.datagram)
 		return err
+	case m.kind == ballotMessage:
+		if w.acceptsEveryBallot || AcceptsBallot(w.lastBallot, m.ballot) || w.flaw == acceptsAnyHigherBallot && m.ballot > w.lastBallot {
+			w.lastBallot, m.kind = m.ballot, voteMessage
+			w.sendMessage(m)
+		}
 	case m.kind == updateMessage && r.standby != nil:
 		if acknowledgement, isAccepted := r.standby.ReceiveUpdate(*m.update); isAccepted {
 			w.sendMessage(message{kind: acknowledgementMessage, address: r.grantorAddress, acknowledgement: acknowledgement})
@@ -212,6 +240,9 @@ func (w *world) deliverMessage(m message) error {
 		}
 		r.holder.ReceiveClaim(m.previousEpoch)
 		r.epoch = max(r.epoch, m.previousEpoch+1)
+		w.sendBallot(m.address)
+	case m.kind == voteMessage && m.recipientID == r.id:
+		r.holder.ReceiveVote(m.ballot)
 	case m.kind == reportMessage && r.holder.FindStream(m.datagram.ssrc) != nil:
 		r.holder.FindStream(m.datagram.ssrc).ReceiveReport(m.report)
 	}
@@ -236,11 +267,25 @@ func (w *world) sendPacket(address int, stream *Stream[int], minNumber uint64, m
 	r := &w.replicas[address]
 	number, found := stream.FindUsableNumber(minNumber, mapping)
 	isNew := number >= stream.nextNumber
-	index, isAllowed := stream.AssignIndex(number, mapping)
+	if minNumber != number && stream.ExtendRun(minNumber, mapping) {
+		return false, fmt.Errorf("ExtendRun allows the unusable number %d", minNumber)
+	}
+	index, isAllowed := number+stream.rolloverOffset, stream.ExtendRun(number, mapping)
+	if !isAllowed {
+		index, isAllowed = stream.AssignIndex(number, mapping)
+	}
 	if found != isAllowed {
 		return false, fmt.Errorf("FindUsableNumber returned %t for number %d, and AssignIndex %t", found, number, isAllowed)
 	} else if !found {
 		return false, nil
+	}
+	return true, w.sendFlight(r, stream, index, content{mapping: mapping, number: number}, isNew, isDelayed)
+}
+
+func (w *world) sendFlight(r *replica, stream *Stream[int], index uint64, packet content, isNew bool, isDelayed func() bool) (err error) {
+	number, mapping := packet.number, packet.mapping
+	if w.onSend != nil {
+		w.onSend(datagram{ssrc: stream.ssrc, sender: r.id, content: packet})
 	}
 	var flight []datagram
 	for _, advanceIndex := range stream.AdvanceIndexes() {
@@ -259,19 +304,19 @@ func (w *world) sendPacket(address int, stream *Stream[int], minNumber uint64, m
 	isAccepted := false
 	for _, d := range append(flight, media) {
 		if err := w.audit.recordEncryption(d); err != nil {
-			return true, err
+			return err
 		}
 		if w.mayLosePacket(r, stream.ssrc, number) && isDelayed() {
 			w.sendMessage(message{kind: datagramMessage, datagram: d})
 			mustBeAccepted, isAccepted = false, false
 		} else if isAccepted, err = w.audit.receiveDatagram(d); err != nil {
-			return true, err
+			return err
 		}
 	}
 	if isAccepted {
 		r.deliveredNumbers[stream.ssrc] = max(r.deliveredNumbers[stream.ssrc], number)
 	} else if mustBeAccepted && !w.audit.ignoresContents {
-		return true, fmt.Errorf("%w: %+v", errStreamStalled, media)
+		return fmt.Errorf("%w: %+v", errStreamStalled, media)
 	}
-	return true, nil
+	return nil
 }

@@ -4,9 +4,17 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"math"
+	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/indexgrant"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
+
+// formatVersion must change with the format, with the layout of the index grants, and with the packets that a Mapping yields.
+// A standby of another version then gets no keys.
+const formatVersion = 1
 
 // ErrMalformed never includes the data, which may have keys.
 var ErrMalformed = errors.New("the mirror message is malformed")
@@ -94,59 +102,144 @@ func visitOptional[T any](c *coder, value **T, visit func(*coder, *T)) {
 	}
 }
 
+func visitString(c *coder, value *string) {
+	data := []byte(*value)
+	visitBytes(c, &data)
+	*value = string(data)
+}
+
+// visitBitrate rounds toward 0.
+func visitBitrate(c *coder, value *float64) {
+	rounded := uint32(min(*value, math.MaxUint32))
+	if visitInteger(c, &rounded); c.isDecoding {
+		*value = float64(rounded)
+	}
+}
+
+// visitDuration rounds toward 0, to milliseconds.
+func visitDuration(c *coder, value *time.Duration) {
+	milliseconds := value.Milliseconds()
+	if visitInteger(c, &milliseconds); c.isDecoding {
+		*value = time.Duration(milliseconds) * time.Millisecond
+	}
+}
+
+func visitStreamValues[T any](c *coder, list *[]streamValue[T], visit func(*coder, *T)) {
+	visitList(c, list, func(c *coder, element *streamValue[T]) {
+		visitInteger(c, &element.ssrc)
+		visit(c, &element.value)
+	})
+}
+
 func visitMessage(c *coder, m *message) {
+	version := formatVersion
+	if visitInteger(c, &version); version != formatVersion {
+		c.fail()
+	}
+	visitOptional(c, &m.release, visitToken)
 	visitInteger(c, &m.session)
 	visitInteger(c, &m.sequence)
-	visitList(c, &m.samples, visitSample)
+	visitInteger(c, &m.tableSequence)
 	visitList(c, &m.changes, visitChange)
 	visitList(c, &m.closedIDs, visitInteger)
 }
 
-func visitSample(c *coder, s *Sample) {
-	visitInteger(c, &s.transportID)
-	visitBool(c, &s.isVideo)
-	visitBytes(c, &s.datagram)
-	visitList(c, &s.outputs, func(c *coder, o *output) {
-		visitInteger(c, &o.transportID)
-		visitInteger(c, &o.ssrc)
-		visitInteger(c, &o.number)
-		visitInteger(c, &o.digest)
-	})
-}
-
 func visitChange(c *coder, change *transportChange) {
 	visitInteger(c, &change.id)
-	visitOptional(c, &change.association, func(c *coder, a *Association) {
-		visitInteger(c, &a.TableID)
-		visitBytes(c, &a.Keys)
-		visitBool(c, &a.UsesPacketIDs)
-		visitBool(c, &a.UsesParity)
-		visitBool(c, &a.RepeatsDatagrams)
-	})
+	visitOptional(c, &change.association, visitAssociation)
+	visitOptional(c, &change.signaling, visitBytes)
+	visitOptional(c, &change.link, visitLink)
+	visitList(c, &change.bindings, visitBinding)
 	visitList(c, &change.uplinks, visitUplink)
-	visitList(c, &change.progress, func(c *coder, p *Progress) {
-		visitInteger(c, &p.SSRC)
-		visitInteger(c, &p.NextIndex)
-		visitInteger(c, &p.NextRTXIndex)
-	})
+	visitStreamValues(c, &change.progress, visitProgress)
+	visitStreamValues(c, &change.measurements, visitMeasurements)
 	visitList(c, &change.closedSSRCs, visitInteger)
-	visitOptional(c, &change.update, func(c *coder, u *indexgrant.Update[Mapping]) {
-		visitGrant(c, &u.Grant)
-		visitInteger(c, &u.Sequence)
-		visitList(c, &u.Checkpoints, visitCheckpoint)
-		visitList(c, &u.ClosedSSRCs, visitInteger)
+	visitOptional(c, &change.update, visitUpdate)
+	visitStreamValues(c, &change.positions, visitPosition)
+}
+
+func visitAssociation(c *coder, a *Association) {
+	visitBytes(c, &a.Keys)
+	visitBool(c, &a.UsesPacketIDs)
+	visitBool(c, &a.UsesParity)
+	visitBool(c, &a.RepeatsDatagrams)
+}
+
+func visitLink(c *coder, link *transport.Link) {
+	visitInteger(c, &link.FeedbackSSRC)
+	visitInteger(c, &link.NextTransportNumber)
+	visitDuration(c, &link.FeedbackClock)
+	visitDuration(c, &link.RoundTripTime)
+	visitInteger(c, &link.Limit)
+	visitList(c, &link.Windows, func(c *coder, window *transport.Window) {
+		if visitInteger(c, &window.Kind); window.Kind >= transport.WindowKindCount {
+			c.fail()
+		}
+		visitInteger(c, &window.SSRC)
+		visitInteger(c, &window.NextIndex)
 	})
 }
 
-// visitUplink uses JSON, so that a new field of table.Uplink needs no change here.
+func visitBinding(c *coder, binding *Binding) {
+	visitString(c, &binding.Label.MID)
+	visitString(c, &binding.Label.RID)
+	visitInteger(c, &binding.SSRC)
+	visitInteger(c, &binding.RTXSSRC)
+}
+
+// visitUplink uses JSON, so that a new field of table.Stream needs no change here.
 func visitUplink(c *coder, u *Uplink) {
 	var text []byte
 	if !c.isDecoding {
 		text, _ = json.Marshal(u) // Uplink has only strings, numbers and booleans.
 	}
-	if visitBytes(c, &text); c.isDecoding && (json.Unmarshal(text, u) != nil || !u.Codec.IsKnown()) {
+	if visitBytes(c, &text); c.isDecoding && (json.Unmarshal(text, u) != nil || !u.Codec.IsKnown() || u.Rank >= max(u.LayerCount, 1)) {
 		c.fail()
 	}
+}
+
+func visitProgress(c *coder, progress *Progress) {
+	visitInteger(c, &progress.NextIndex)
+	visitFrameNumbers(c, &progress.FrameNumbers)
+}
+
+func visitFrameNumbers(c *coder, numbers *codec.FrameNumbers) {
+	visitInteger(c, &numbers.PictureID)
+	visitInteger(c, &numbers.TL0Index)
+}
+
+func visitMeasurements(c *coder, m *Measurements) {
+	visitInteger(c, &m.Clock.NTPTime)
+	visitInteger(c, &m.Clock.Timestamp)
+	visitDuration(c, &m.Clock.Age)
+	visitInteger(c, &m.Layer.Height)
+	visitBool(c, &m.Layer.IsLive)
+	visitBitrate(c, &m.Layer.BurstBitrate)
+	for temporal := range m.Layer.Bitrates {
+		visitBitrate(c, &m.Layer.Bitrates[temporal])
+	}
+}
+
+func visitSource(c *coder, source *Source) {
+	visitInteger(c, &source.TransportID)
+	visitInteger(c, &source.SSRC)
+}
+
+func visitPosition(c *coder, position *agedPosition) {
+	visitInteger(c, &position.Timestamp)
+	visitInteger(c, &position.TimestampOffset)
+	visitDuration(c, &position.age)
+	visitFrameNumbers(c, &position.FrameNumbers)
+	visitSource(c, &position.Source)
+	visitFrameNumbers(c, &position.Shift)
+	visitBool(c, &position.IsFlowing)
+}
+
+func visitUpdate(c *coder, update *indexgrant.Update[Mapping]) {
+	visitGrant(c, &update.Grant)
+	visitInteger(c, &update.Sequence)
+	visitList(c, &update.Checkpoints, visitCheckpoint)
+	visitList(c, &update.ClosedSSRCs, visitInteger)
 }
 
 func visitCheckpoint(c *coder, checkpoint *indexgrant.Checkpoint[Mapping]) {
@@ -154,12 +247,10 @@ func visitCheckpoint(c *coder, checkpoint *indexgrant.Checkpoint[Mapping]) {
 	visitInteger(c, &checkpoint.Base)
 	visitInteger(c, &checkpoint.RolloverOffset)
 	visitInteger(c, &checkpoint.FirstPinnedNumber)
-	visitInteger(c, &checkpoint.Pin.TransportID)
-	visitInteger(c, &checkpoint.Pin.SSRC)
+	visitSource(c, &checkpoint.Pin.Source)
 	visitInteger(c, &checkpoint.Pin.Index)
 	visitInteger(c, &checkpoint.Pin.Timestamp)
-	visitInteger(c, &checkpoint.Pin.Shift.PictureID)
-	visitInteger(c, &checkpoint.Pin.Shift.TL0Index)
+	visitFrameNumbers(c, &checkpoint.Pin.Shift)
 }
 
 func visitGrant(c *coder, grant *indexgrant.Grant) {
@@ -179,10 +270,7 @@ func visitToken(c *coder, token *indexgrant.Token) {
 
 func visitReply(c *coder, r *reply) {
 	visitBool(c, &r.isRefused)
-	visitList(c, &r.tokens, func(c *coder, t *issuedToken) {
-		visitInteger(c, &t.transportID)
-		visitToken(c, &t.token)
-	})
+	visitOptional(c, &r.token, visitToken)
 	visitList(c, &r.acknowledgements, func(c *coder, a *acknowledgement) {
 		visitInteger(c, &a.transportID)
 		visitGrant(c, &a.Grant)

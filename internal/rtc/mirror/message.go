@@ -1,116 +1,133 @@
-// Package mirror copies the state of a room's transports from its active replica to its standby: keys, index grants,
-// the numbering of each uplink and the mapping of each downlink. It is pure, and no type is safe for concurrent use.
-//
-// It runs in shadow mode: no packet is encrypted under a grant. Instead a Sender includes samples of what the replica has
-// received and sent, and the Receiver checks that it would have sent the same. See journal/decisions/shadow-checkpoints.md.
+// Package mirror copies the state of a room's transports from its active replica to its standby, which can then continue
+// them: keys, index grants, the numbering of each uplink and the mapping of each downlink. It is pure, and no type
+// is safe for concurrent use. docs/media-failover.md describes a move.
 package mirror
 
 import (
-	"encoding/binary"
-	"hash/crc32"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/indexgrant"
+	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
+
+// Source identifies an uplink by the ID of its Transport and its SSRC.
+type Source struct {
+	TransportID uint64
+	SSRC        uint32
+}
 
 // Mapping derives a downlink's packets from one uplink. The zero value stands for any other output.
 type Mapping struct {
-	// TransportID is that of the publisher's Transport, and SSRC is that of its uplink.
-	TransportID uint64
-	SSRC        uint32
+	Source
 	rtpstream.Offsets
 }
 
-// Uplink is the part of an incoming stream's state that rarely changes. Its SSRC and RTXSSRC are set even if it has a label.
-type Uplink struct {
-	table.Uplink
-	// FirstIndex is the first packet that may be forwarded.
-	FirstIndex uint64
-}
-
-// Progress is the numbering of an uplink.
-type Progress struct {
-	SSRC uint32
-	// NextIndex is the lowest index that the replica still expects. NextRTXIndex is above all of the RTX stream's.
-	NextIndex, NextRTXIndex uint64
-}
+// Stream is the right to send on one SSRC.
+type Stream = indexgrant.Stream[Mapping]
 
 // Association is what a transport's handshake has established.
 type Association struct {
-	// TableID is the table.Transport's ID.
-	TableID uint64
 	// Keys is the result of transport.Session.ExportKeys.
 	Keys                                        []byte
 	UsesPacketIDs, UsesParity, RepeatsDatagrams bool
 }
 
-// message goes from a Sender to a Receiver. It is repeated until it has a reply.
-type message struct {
-	// session identifies the Sender, and sequence counts its messages from 1.
-	session, sequence uint64
-	// samples precede the changes, because a standby that takes over has only the earlier messages.
-	samples   []Sample
-	changes   []transportChange
-	closedIDs []uint64
+// Binding has the SSRCs of an uplink that the SDP identifies by Label. RTXSSRC is 0 while it is unknown.
+type Binding struct {
+	Label         table.Label
+	SSRC, RTXSSRC uint32
 }
 
-// transportChange is empty for a new transport. The Receiver answers that with a token, and gets the keys only then.
+// UplinkState is the state of an incoming stream, in parts that change at different rates.
+type UplinkState struct {
+	Uplink
+	Progress     Progress
+	Measurements Measurements
+}
+
+// Uplink is the part of an incoming stream's state that rarely changes. Its SSRC is set even if it has a label.
+type Uplink struct {
+	table.Stream
+	Muted bool
+	// FirstIndex is the first packet that may be forwarded.
+	FirstIndex uint64
+	// Rank is the position of a simulcast layer by its size, which may differ from Stream.Layer.
+	Rank uint8
+}
+
+// Progress changes with every packet.
+type Progress struct {
+	// NextIndex is the lowest index that the replica still expects.
+	NextIndex uint64
+	// FrameNumbers are those of the newest packet.
+	FrameNumbers codec.FrameNumbers
+}
+
+// Measurements are sent at most every refreshInterval, unless a layer's height or liveness has changed.
+type Measurements struct {
+	Clock rtpstream.ClockSnapshot
+	Layer layers.Layer
+}
+
+// Position is the end of a downlink's output, from which a standby starts a segment if it cannot continue the pinned one.
+type Position struct {
+	// Position.FrameNumbers is outdated while IsFlowing. The source's numbers plus Shift replace it.
+	rtpstream.Position
+	Source    Source
+	Shift     codec.FrameNumbers
+	IsFlowing bool
+}
+
+// message goes from a Sender to a Receiver. It is repeated until it has a reply. Its times are ages.
+type message struct {
+	// release, if set, asks for the release of that token. The message then has no other field, and its reply is one Outcome.
+	release *indexgrant.Token
+	// session identifies the Sender's standby, and sequence counts its messages from 1. The first one is empty, and the
+	// reply to it has the token without which no keys are sent.
+	session, sequence uint64
+	// tableSequence is the table.Table.Sequence under which the state was recorded.
+	tableSequence uint64
+	changes       []transportChange
+	closedIDs     []uint64
+}
+
 type transportChange struct {
-	id          uint64
-	association *Association
-	uplinks     []Uplink
-	progress    []Progress
-	closedSSRCs []uint32
-	update      *indexgrant.Update[Mapping]
+	id           uint64
+	association  *Association
+	signaling    *[]byte
+	link         *transport.Link
+	bindings     []Binding
+	uplinks      []Uplink
+	progress     []streamValue[Progress]
+	measurements []streamValue[Measurements]
+	closedSSRCs  []uint32
+	update       *indexgrant.Update[Mapping]
+	positions    []streamValue[agedPosition]
+}
+
+type streamValue[T any] struct {
+	ssrc  uint32
+	value T
+}
+
+// agedPosition has age in place of SentAt.
+type agedPosition struct {
+	Position
+	age time.Duration
 }
 
 type reply struct {
 	// isRefused tells that the Receiver lacks the session's earlier messages.
 	isRefused        bool
-	tokens           []issuedToken
+	token            *indexgrant.Token
 	acknowledgements []acknowledgement
-}
-
-type issuedToken struct {
-	transportID uint64
-	token       indexgrant.Token
 }
 
 type acknowledgement struct {
 	transportID uint64
 	indexgrant.Acknowledgement
-}
-
-// Sample is one SRTP datagram of an uplink, and the packets that the replica has derived from it.
-type Sample struct {
-	transportID uint64
-	isVideo     bool
-	datagram    []byte
-	outputs     []output
-}
-
-type output struct {
-	transportID uint64
-	ssrc        uint32
-	number      uint64
-	digest      uint32
-}
-
-// computeDigest covers the fields of a downlink's packet that do not come from its negotiation or its transport.
-func computeDigest(format codec.Codec, packet rtpstream.Packet, buffer *[]byte) uint32 {
-	data := (*buffer)[:0]
-	data = append(data, packet.Payload...)
-	if packet.Shift != (codec.FrameNumbers{}) {
-		format.ShiftNumbers(data, packet.Shift)
-	}
-	data = binary.BigEndian.AppendUint64(data, packet.Index)
-	data = binary.BigEndian.AppendUint32(data, packet.Timestamp)
-	data = binary.BigEndian.AppendUint32(data, uint32(packet.ID))
-	if packet.Marker {
-		data = append(data, 1)
-	}
-	*buffer = data
-	return crc32.ChecksumIEEE(data)
 }

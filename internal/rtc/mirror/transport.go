@@ -1,132 +1,172 @@
 package mirror
 
 import (
-	"maps"
+	"bytes"
 	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/indexgrant"
+	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+)
+
+const (
+	// refreshInterval is the time between two transmissions of a transport's Link and Measurements.
+	refreshInterval = time.Second
+	// maxUnsentNumberCount transport-wide numbers cause an earlier refresh. It is far below the margin of Session.ContinueLink.
+	maxUnsentNumberCount = 1024
 )
 
 // Transport is one transport of a Sender.
 type Transport struct {
-	sender *Sender
-	id     uint64
-	holder *indexgrant.Holder[Mapping]
-	// isAnnounced tells that a message has asked for a token, and isGranted that the token has arrived.
-	isAnnounced, isGranted bool
-	association            Association
-	hasUnsentAssociation   bool
-	// uplinks has what the standby has been sent, by SSRC.
-	uplinks map[uint32]uplinkState
-	// change has the uplinks for the next message.
+	*indexgrant.Holder[Mapping]
+	sender      *Sender
+	id          uint64
+	association Association
+	// sent is nil until the transport is granted to the current standby.
+	sent *sentState
+	// change is part of the next message.
 	change transportChange
+	// hasChangedStreams tells that the Holder may have an update. staleSSRCs are the downlinks with a new Position.
+	hasChangedStreams bool
+	staleSSRCs        []uint32
 }
 
-type uplinkState struct {
-	uplink   Uplink
-	progress Progress
+// sentState is what the standby has been sent.
+type sentState struct {
+	signaling       []byte
+	bindingsVersion int
+	uplinks         []UplinkState
+	windows         map[transport.WindowKey]uint64
+	nextNumber      uint64
+	refreshedAt     time.Time
 }
 
-// ID identifies t in a Mapping. It is not 0.
+// State supplies the current state of a transport. Transport.RecordState calls only the methods that it needs.
+type State interface {
+	GetSession() *transport.Session
+	GetSignaling() []byte
+	// GetBindingsVersion changes whenever the result of ListBindings does, which is empty at the version 0.
+	GetBindingsVersion() int
+	ListBindings() []Binding
+	AppendUplinks(uplinks []UplinkState) []UplinkState
+	GetPosition(ssrc uint32) (position Position, found bool)
+}
+
+// ID identifies t in a Source and in a table.Inheritable. It is not 0.
 func (t *Transport) ID() uint64 { return t.id }
 
-// SetUplinks takes all of the transport's uplinks. It must directly precede a call of Sender.GetMessage that builds a new message.
-func (t *Transport) SetUplinks(uplinks []Uplink, getProgress func(Uplink) Progress) {
-	if !t.isGranted {
-		return
+// IsGranted reports whether t is mirrored to the current standby.
+func (t *Transport) IsGranted() bool { return t.sent != nil }
+
+// MarkStreamsChanged must follow every use of a Stream other than ExtendRun and RepeatNumber.
+func (t *Transport) MarkStreamsChanged() { t.hasChangedStreams = true }
+
+// MarkPositionChanged makes the next message include the Position of the downlink with ssrc.
+func (t *Transport) MarkPositionChanged(ssrc uint32) {
+	if t.hasChangedStreams = true; t.sent != nil && !slices.Contains(t.staleSSRCs, ssrc) {
+		t.staleSSRCs = append(t.staleSSRCs, ssrc)
 	}
-	for _, uplink := range uplinks {
-		previous, current := t.uplinks[uplink.SSRC], uplinkState{uplink, getProgress(uplink)}
-		if current.uplink != previous.uplink {
-			t.change.uplinks = append(t.change.uplinks, uplink)
+}
+
+// RecordState must directly precede Sender.BuildMessage. The first call that can opens a grant for the standby.
+func (t *Transport) RecordState(now time.Time, state State) {
+	if t.sent == nil {
+		if s := t.sender; s.token == nil || t.OpenGrant(*s.token, s.epoch) != nil {
+			return
 		}
-		if current.progress != previous.progress {
-			t.change.progress = append(t.change.progress, current.progress)
+		t.sent, t.change.association, t.hasChangedStreams = &sentState{windows: map[transport.WindowKey]uint64{}}, &t.association, true
+	}
+	sent, session := t.sent, state.GetSession()
+	if signaling := state.GetSignaling(); !bytes.Equal(signaling, sent.signaling) {
+		sent.signaling, t.change.signaling = signaling, new(signaling)
+	}
+	if version := state.GetBindingsVersion(); version != sent.bindingsVersion {
+		sent.bindingsVersion, t.change.bindings = version, state.ListBindings()
+	}
+	isRefresh := now.Sub(sent.refreshedAt) >= refreshInterval
+	if isRefresh {
+		sent.refreshedAt = now
+	}
+	if isRefresh || session.Estimator.GetNextNumber()-sent.nextNumber >= maxUnsentNumberCount {
+		t.recordLink(session.GetLink(now))
+	}
+	t.sender.uplinks = state.AppendUplinks(t.sender.uplinks[:0])
+	t.recordUplinks(t.sender.uplinks, isRefresh)
+	if t.hasChangedStreams {
+		t.recordDownlinks(now, state)
+	}
+}
+
+func (t *Transport) recordLink(link transport.Link) {
+	newest := make(map[transport.WindowKey]uint64, len(link.Windows))
+	for _, window := range link.Windows {
+		newest[window.WindowKey] = window.NextIndex
+	}
+	link.Windows = slices.DeleteFunc(link.Windows, func(window transport.Window) bool {
+		return window.NextIndex != newest[window.WindowKey] || window.NextIndex == t.sent.windows[window.WindowKey]
+	})
+	t.sent.windows, t.sent.nextNumber, t.change.link = newest, link.NextTransportNumber, &link
+}
+
+func (t *Transport) recordUplinks(uplinks []UplinkState, isRefresh bool) {
+	sent, change := t.sent, &t.change
+	for index := range uplinks {
+		current, previous := &uplinks[index], &UplinkState{}
+		if i := findUplink(sent.uplinks, current.SSRC); i >= 0 {
+			previous = &sent.uplinks[i]
 		}
-		t.uplinks[uplink.SSRC] = current
-	}
-	if len(t.uplinks) == len(uplinks) {
-		return
-	}
-	for _, ssrc := range slices.Sorted(maps.Keys(t.uplinks)) {
-		if !slices.ContainsFunc(uplinks, func(uplink Uplink) bool { return uplink.SSRC == ssrc }) {
-			delete(t.uplinks, ssrc)
-			t.change.closedSSRCs = append(t.change.closedSSRCs, ssrc)
+		if current.Uplink != previous.Uplink {
+			change.uplinks = append(change.uplinks, current.Uplink)
+		}
+		if current.Progress != previous.Progress {
+			change.progress = append(change.progress, streamValue[Progress]{current.SSRC, current.Progress})
+		}
+		if current.Measurements.needsSending(previous.Measurements, isRefresh) {
+			change.measurements = append(change.measurements, streamValue[Measurements]{current.SSRC, current.Measurements})
+		} else {
+			current.Measurements = previous.Measurements
 		}
 	}
+	for index := range sent.uplinks {
+		if ssrc := sent.uplinks[index].SSRC; findUplink(uplinks, ssrc) < 0 {
+			change.closedSSRCs = append(change.closedSSRCs, ssrc)
+		}
+	}
+	sent.uplinks = append(sent.uplinks[:0], uplinks...)
 }
 
-func (t *Transport) takeChange() (change transportChange, isNeeded bool) {
-	if !t.isGranted {
-		isNeeded, t.isAnnounced = !t.isAnnounced, true
-		return transportChange{id: t.id}, isNeeded
+func findUplink(uplinks []UplinkState, ssrc uint32) (index int) {
+	for index := range uplinks {
+		if uplinks[index].SSRC == ssrc {
+			return index
+		}
 	}
-	change, t.change = t.change, transportChange{}
-	if change.id = t.id; t.hasUnsentAssociation {
-		change.association, t.hasUnsentAssociation = &t.association, false
-	}
-	if update, isNeeded := t.holder.GetUpdate(); isNeeded {
-		change.update = new(update)
-	}
-	return change, change.update != nil || len(change.uplinks)+len(change.progress)+len(change.closedSSRCs) > 0
+	return -1
 }
 
-// Downlink is one outgoing stream of a Transport. Its SSRC in the grant is not the one on the wire, which the negotiator chooses.
-type Downlink struct {
-	transport *Transport
-	stream    *indexgrant.Stream[Mapping]
-	// deferredAt is zero unless the grant has refused deferredNumber for deferredMapping.
-	deferredAt      time.Time
-	deferredNumber  uint64
-	deferredMapping Mapping
+func (m Measurements) needsSending(sent Measurements, isRefresh bool) bool {
+	return m.Layer.Height != sent.Layer.Height || m.Layer.IsLive != sent.Layer.IsLive || m.Clock.NTPTime == 0 && sent.Clock.NTPTime != 0 ||
+		isRefresh && (m.Layer != sent.Layer || m.Clock.NTPTime != sent.Clock.NTPTime)
 }
 
-// OpenDownlink returns nil if the transport has used up its SSRCs. nextNumber is above all that the stream has sent.
-func (t *Transport) OpenDownlink(nextNumber uint64) *Downlink {
-	stream, err := t.holder.OpenStream()
-	if err != nil {
-		return nil
+// recordDownlinks leaves hasChangedStreams set after an update, because a base slides by only one step in each.
+func (t *Transport) recordDownlinks(now time.Time, state State) {
+	update, isNeeded := t.GetUpdate()
+	if t.hasChangedStreams = isNeeded; isNeeded {
+		t.change.update = &update
 	}
-	if nextNumber > 0 {
-		stream.AssignIndex(nextNumber-1, Mapping{})
+	for _, checkpoint := range update.Checkpoints {
+		t.MarkPositionChanged(checkpoint.SSRC)
 	}
-	return &Downlink{transport: t, stream: stream}
+	for _, ssrc := range t.staleSSRCs {
+		if position, found := state.GetPosition(ssrc); found && !position.SentAt.IsZero() {
+			t.change.positions = append(t.change.positions, streamValue[agedPosition]{ssrc, agedPosition{position, now.Sub(position.SentAt)}})
+		}
+	}
+	t.staleSSRCs = t.staleSSRCs[:0]
 }
 
-// Close removes d from the grant.
-func (d *Downlink) Close() {
-	s := d.transport.sender
-	s.deferred = slices.DeleteFunc(s.deferred, func(other *Downlink) bool { return other == d })
-	d.transport.holder.CloseStream(d.stream)
-}
-
-// SetStable tells whether the mapping is expected to last. Only then is it pinned, so that most changes need not wait.
-func (d *Downlink) SetStable(isStable bool) { d.stream.SetPinning(isStable && d.deferredAt.IsZero()) }
-
-// RecordPacket takes a packet above all earlier ones, and reports whether the grant allows it. If not, the next message ends the pin.
-func (d *Downlink) RecordPacket(now time.Time, number uint64, mapping Mapping) (isAllowed bool) {
-	if _, isAllowed = d.stream.AssignIndex(number, mapping); isAllowed {
-		return true
-	}
-	isFirst := d.deferredAt.IsZero()
-	if s := d.transport.sender; isFirst {
-		d.deferredAt, s.deferred = now, append(s.deferred, d)
-		d.stream.SetPinning(false)
-		s.counts.Deferrals++
-	}
-	if isFirst || mapping != d.deferredMapping {
-		d.deferredNumber, d.deferredMapping = number, mapping
-	}
-	return false
-}
-
-// endDeferral records the first refused packet, if the grant now allows that or a later one has been allowed.
-func (d *Downlink) endDeferral(now time.Time) (hasEnded bool) {
-	if _, isAllowed := d.stream.AssignIndex(d.deferredNumber, d.deferredMapping); !isAllowed && d.stream.NextNumber() <= d.deferredNumber {
-		return false
-	}
-	d.transport.sender.counts.DeferredTime += now.Sub(d.deferredAt)
-	d.deferredAt = time.Time{}
-	return true
+func (c *transportChange) isEmpty() bool {
+	return c.association == nil && c.signaling == nil && c.link == nil && c.update == nil &&
+		len(c.bindings)+len(c.uplinks)+len(c.progress)+len(c.measurements)+len(c.closedSSRCs)+len(c.positions) == 0
 }

@@ -21,9 +21,7 @@ type Packet struct {
 	Index     uint64
 	Timestamp uint32
 	ID        PacketID
-	// RolloverShift is added to the rollover counter of Index when the packet is encrypted. An index grant sets it.
-	RolloverShift uint32
-	Marker        bool
+	Marker    bool
 	// RandomAccess is true if a stream may start here: on any audio packet, and on the first packet of
 	// a video keyframe.
 	RandomAccess bool

@@ -64,6 +64,9 @@ type Receiver struct {
 	statistics receiverStatistics
 	// isRestarting lasts from ExpectRestart until the next new packet.
 	isRestarting bool
+	// Until outageEndsAt, a gap belongs to the outage of a takeover.
+	nextGap      gapRule
+	outageEndsAt time.Time
 	// isInKeyframe and hasMarker describe the packet before nextIndex.
 	isInKeyframe, hasMarker bool
 	// The stream started or restarted at startedAt, with the frame that has startTimestamp. keyframeAt is the later
@@ -104,6 +107,9 @@ func (r *Receiver) RandomAccessIndex() uint64 { return r.randomAccessIndex }
 func (r *Receiver) Receive(now time.Time, packet Packet) {
 	continuesKeyframe := r.isInKeyframe && packet.Timestamp == r.statistics.lastTimestamp
 	r.updateStatistics(now, packet)
+	if r.nextGap != usualGap && packet.Index >= r.nextIndex {
+		r.applyGapRule(now, packet)
+	}
 	r.keyframes.isSuspended = false
 	if r.nextIndex == 0 || r.isRestarting {
 		r.startTimestamp, r.startedAt, r.keyframeAt = packet.Timestamp, now, now
@@ -237,9 +243,12 @@ func (r *Receiver) recordGap(now time.Time, next Packet) {
 	gap := endIndex - firstIndex
 	isOutage := !r.isRestarting && gap >= minOutagePackets && now.Sub(r.arrivedAt) >= minOutageDuration
 	maxCount := maxMissingCount
-	if r.isInKeyframe && !r.hasMarker && now.Sub(r.arrivedAt) < minRestartSilence {
+	switch {
+	case now.Before(r.outageEndsAt):
+		isOutage, maxCount = false, MaxOutageCount
+	case r.isInKeyframe && !r.hasMarker && now.Sub(r.arrivedAt) < minRestartSilence:
 		isOutage, maxCount = false, maxKeyframeMissingCount
-	} else if len(r.missing) > maxMissingCount {
+	case len(r.missing) > maxMissingCount:
 		maxCount = maxKeyframeMissingCount
 	}
 	if isOutage || gap > uint64(maxCount-len(r.missing)) {

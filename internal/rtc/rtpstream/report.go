@@ -93,7 +93,7 @@ func (r *Receiver) updateStatistics(now time.Time, packet Packet) {
 		statistics.firstIndex, statistics.lastTimestamp = packet.Index, packet.Timestamp
 	case packet.Index < r.nextIndex:
 		statistics.firstIndex = min(statistics.firstIndex, packet.Index)
-	case r.isRestarting:
+	case r.isRestarting, r.nextGap != usualGap:
 		statistics.lastTimestamp = packet.Timestamp
 	default:
 		statistics.inOrderCount++

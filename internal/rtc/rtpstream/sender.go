@@ -46,8 +46,13 @@ type Sender struct {
 	hasSegment bool
 	// needsClockCheck lasts from ExpectStoppedClock until the next new packet.
 	needsClockCheck bool
+	// allowsLongGap exempts one gap of up to MaxOutageCount from skippedIndexLimit.
+	allowsLongGap bool
 	// filter is nil until EnableLayers or the first padding. It lowers indexOffset for each packet that it drops.
 	filter *layerFilter
+
+	// Rollover belongs to the caller that holds an index grant.
+	Rollover Rollover
 
 	stream table.Stream
 	// TransportNumbers and Parity belong to the caller that encrypts the output.
@@ -119,8 +124,8 @@ func (s *Sender) Rewrite(now time.Time, source Packet) (Packet, bool) {
 // The receiver also sees the source's gaps. Within one round trip of the late packet that filled such a gap,
 // a NACK has crossed that packet, and is ignored.
 func (s *Sender) Retransmit(now time.Time, sequenceNumber uint16, cache *Cache, budget *RetransmissionBudget) (Packet, bool) {
-	sourceIndex, isInSegment := s.findSourceIndex(uint64(uint16(s.nextIndex-1)-sequenceNumber) + 1)
-	if !s.hasSegment || !isInSegment || !s.cacheLookups.takeTokens(now, retransmissionLimit, 1) {
+	sourceIndex, isInSegment := s.FindSourceIndex(sequenceNumber)
+	if !isInSegment || !s.cacheLookups.takeTokens(now, retransmissionLimit, 1) {
 		return Packet{}, false
 	}
 	source, found := cache.findPacket(now, sourceIndex, budget.minRoundTripTime, cache.getMaxRepairAge(sourceIndex))
@@ -132,6 +137,16 @@ func (s *Sender) Retransmit(now time.Time, sequenceNumber uint16, cache *Cache, 
 	return packet, ok
 }
 
+// FindSourceIndex returns the source index of the packet that has sequenceNumber in the current segment. A number that is
+// nearer to the following packets than to the previous ones is in no segment.
+func (s *Sender) FindSourceIndex(sequenceNumber uint16) (sourceIndex uint64, found bool) {
+	distance := uint64(uint16(s.nextIndex-1)-sequenceNumber) + 1
+	if !s.hasSegment || distance > SequenceNumberCount/2 {
+		return 0, false
+	}
+	return s.findSourceIndex(distance)
+}
+
 // limitGap ends the segment if the gap before sourceIndex exceeds skippedIndexLimit.
 func (s *Sender) limitGap(now time.Time, sourceIndex uint64) {
 	nextSourceIndex := s.nextIndex - s.indexOffset
@@ -139,7 +154,11 @@ func (s *Sender) limitGap(now time.Time, sourceIndex uint64) {
 		return
 	}
 	skippedCount := int(min(sourceIndex-nextSourceIndex, SequenceNumberCount))
-	if !s.skippedIndexes.takeTokens(now, skippedIndexLimit, skippedCount) {
+	switch {
+	case s.skippedIndexes.takeTokens(now, skippedIndexLimit, skippedCount):
+	case s.allowsLongGap && skippedCount <= MaxOutageCount:
+		s.allowsLongGap = false
+	default:
 		s.Restart(sourceIndex)
 	}
 }

@@ -3,11 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"iter"
-	"time"
 
-	"github.com/pion/rtcp"
-
-	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
@@ -16,16 +12,9 @@ const (
 	// advancePayloadType is not negotiated, and advancePadding exceeds the packet's size (RFC 3550, appendix A.1).
 	advancePayloadType = 127
 	advancePadding     = 255
+	// fenceIndex is the highest SRTCP index.
+	fenceIndex = srtcpEncryptionFlag - 1
 )
-
-// numbering separates the RTP numbers of an Inbound from its SRTP indexes.
-type numbering struct {
-	window rtpstream.ReplayWindow
-	// rolloverOffset is the difference between the index and the number of the highest packet.
-	rolloverOffset uint64
-	// awaitsAdvance withholds the previous node's transport-wide numbers from the feedback to the next one.
-	awaitsAdvance bool
-}
 
 // EncryptAdvance builds in buffer the packet that moves the receiver of ssrc to index, and that its RTP parser discards.
 // The result depends only on the keys, ssrc and index.
@@ -35,35 +24,25 @@ func (s *Session) EncryptAdvance(buffer []byte, ssrc uint32, index uint64) []byt
 	return s.keys.localRTP.sealRTP(buffer, []byte{advancePadding}, ssrc, index)
 }
 
-// ExpectAdvances starts the transport-wide feedback again for another node, which continues inbounds.
+// ExpectAdvances prepares inbounds for the outage of a takeover. An advance packet has the same effect.
 func (s *Session) ExpectAdvances(inbounds iter.Seq[*Inbound]) {
-	s.arrivals = congestion.Recorder{}
 	for inbound := range inbounds {
-		if inbound.numbering != nil {
-			inbound.numbering.awaitsAdvance = true
-		}
+		inbound.ExpectOutage()
 	}
 }
 
-// acceptNumber returns the number of the packet with index. isNew is false if any node has delivered that before.
+// acceptNumber returns the RTP number of the packet with the SRTP index. isNew is false if any node has delivered that before.
 func (i *Inbound) acceptNumber(index uint64) (number uint64, isNew bool) {
-	if i.numbering == nil {
-		i.numbering = &numbering{}
+	if i.numbers == nil {
+		i.numbers = &rtpstream.ReplayWindow{}
 	}
-	n := i.numbering
-	number = n.window.EstimateIndex(uint16(index))
-	n.awaitsAdvance = n.awaitsAdvance && index-number == n.rolloverOffset
-	if isNew = n.window.Accept(number); isNew && number+1 == n.window.NextIndex() {
-		n.rolloverOffset = index - number
-	}
-	return number, isNew
+	number = i.numbers.EstimateIndex(uint16(index))
+	return number, i.numbers.Accept(number)
 }
 
-// AppendReport reports the SRTP index of the highest packet, which tells a node whether the receiver has followed its advance.
-func (i *Inbound) AppendReport(reports []rtcp.ReceptionReport, now time.Time) []rtcp.ReceptionReport {
-	count := len(reports)
-	if reports = i.Receiver.AppendReport(reports, now); len(reports) > count && i.numbering != nil {
-		reports[count].LastSequenceNumber += uint32(i.numbering.rolloverOffset)
-	}
-	return reports
+// EncryptFence builds in buffer an empty report from another node's feedbackSSRC with the highest SRTCP index, which no
+// node uses otherwise. The receiver's replay window then rejects all of that node's SRTCP. The result depends only on the keys
+// and feedbackSSRC.
+func (s *Session) EncryptFence(buffer []byte, feedbackSSRC uint32) []byte {
+	return s.keys.localRTCP.sealRTCP(appendEmptyReport(buffer[:0], feedbackSSRC), feedbackSSRC, fenceIndex)
 }

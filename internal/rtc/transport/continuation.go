@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/srtp/v3"
@@ -42,26 +43,27 @@ func ImportKeys(data []byte) (*Keys, error) {
 	})
 }
 
-// GetUnboundNextIndex returns the lowest index above all that ReceiveUnboundRTP has accepted on ssrc.
-func (s *Session) GetUnboundNextIndex(ssrc uint32) uint64 {
-	if window := s.unopenedInbound.findWindow(ssrc); window != nil {
-		return window.NextIndex()
-	}
-	return 0
-}
-
-// ContinueInbound is OpenInbound for a stream that another node has received below nextIndex.
-func (s *Session) ContinueInbound(stream table.Stream, nextIndex uint64) *Inbound {
+// ContinueInbound is OpenInbound for a stream that another node has received below nextIndex. It accepts nothing that
+// precedes its first original packet, unless ExpectOutage is called.
+func (s *Session) ContinueInbound(now time.Time, stream table.Stream, nextIndex uint64) *Inbound {
 	s.ExpectInbound(stream)
-	return &Inbound{Receiver: rtpstream.ContinueReceiver(stream, nextIndex), window: rtpstream.ContinueReplayWindow(nextIndex), isContinued: true}
+	return &Inbound{Receiver: rtpstream.ContinueReceiver(now, stream, nextIndex), window: rtpstream.ContinueReplayWindow(nextIndex), isContinued: true}
 }
 
-// ContinueUnbound restores the result of GetUnboundNextIndex, without which RTX fails authentication after its first rollover.
-func (s *Session) ContinueUnbound(ssrc uint32, nextIndex uint64) {
-	s.unopenedInbound.addWindow(ssrc, rtpstream.ContinueReplayWindow(nextIndex), maxClosedInboundCount)
+// finishContinuation follows the first original packet's entry in the replay window.
+func (i *Inbound) finishContinuation() {
+	if i.isContinued = false; i.IgnoresOutage() {
+		i.window = rtpstream.ContinueReplayWindow(i.window.NextIndex())
+	}
 }
 
-// SetFeedbackSSRC must precede the first SRTCP packet. ssrc must be one that no other node uses under these keys.
+// FetchPacket makes i request and accept an index below the nextIndex of ContinueInbound. The caller must not pass one index twice.
+func (i *Inbound) FetchPacket(now time.Time, index uint64) {
+	i.window.Reopen(index)
+	i.RequestPacket(now, index)
+}
+
+// SetFeedbackSSRC changes the sender of all SRTCP packets. ssrc must be one that no other node uses under these keys.
 func (s *Session) SetFeedbackSSRC(ssrc uint32) { s.feedbackSSRC = ssrc }
 
 // BuildOutageNACK asks for the packetCount packets that follow those that inbound has received, unless that is unsafe.

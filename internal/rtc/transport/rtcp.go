@@ -39,7 +39,9 @@ type Feedback struct {
 	Activation table.Activation
 	// Silence is how long the client has received no audio from the active replica, or 0.
 	Silence time.Duration
-	nacks   []*rtcp.TransportLayerNack
+	// TransportFeedback is the last transport-wide feedback message, or nil. It refers to the Plaintext's buffer.
+	TransportFeedback []byte
+	nacks             []*rtcp.TransportLayerNack
 }
 
 // LostPackets is an iterator over the packets that NACKs request.
@@ -107,6 +109,7 @@ func (s *Session) parseMessage(now time.Time, header rtcp.Header, data []byte, f
 		return ErrRateLimited
 	case congestion.IsFeedback(data):
 		s.Estimator.ReceiveFeedback(now, data)
+		feedback.TransportFeedback = data
 	case isActivation:
 		feedback.Activation = activation
 	case header.Type == rtcp.TypeApplicationDefined:

@@ -24,12 +24,11 @@ func (s *Session) IsTransportFeedbackDue() bool { return s.arrivals.IsFeedbackDu
 // SendRTCP packs the transport-wide feedback that is due, and then packets in order, into SRTCP datagrams.
 func (s *Session) SendRTCP(packets []rtcp.Packet, writer DatagramWriter) error {
 	for len(packets) > 0 || s.IsTransportFeedbackDue() {
-		if s.rtcpIndex+1 == srtcpEncryptionFlag {
+		if s.rtcpIndex+1 >= fenceIndex {
 			return errIndexExhausted
 		}
 		// A compound packet must start with a report. An empty one also gives all datagrams one SSRC.
-		compound := append(writer.Reserve(), versionBits, byte(rtcp.TypeReceiverReport), 0, 1)
-		compound = binary.BigEndian.AppendUint32(compound, s.feedbackSSRC)
+		compound := appendEmptyReport(writer.Reserve(), s.feedbackSSRC)
 		if s.IsTransportFeedbackDue() {
 			compound = s.arrivals.AppendFeedback(compound, s.feedbackSSRC, s.arrivalSSRC)
 		}
@@ -43,6 +42,10 @@ func (s *Session) SendRTCP(packets []rtcp.Packet, writer DatagramWriter) error {
 		writer.WriteDatagram(s.encryptRTCP(compound))
 	}
 	return nil
+}
+
+func appendEmptyReport(buffer []byte, senderSSRC uint32) []byte {
+	return binary.BigEndian.AppendUint32(append(buffer, versionBits, byte(rtcp.TypeReceiverReport), 0, 1), senderSSRC)
 }
 
 // encryptRTCP encrypts compound in place.

@@ -41,6 +41,9 @@ type Plaintext struct {
 // udp.MaxDatagramBytes. packet must be the output of sender, and its payload must not exceed MaxPayloadBytes.
 // One index always yields the same bytes, or nil once it is too old for that.
 func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sender, packet rtpstream.Packet) []byte {
+	if packet.Index < sender.Rollover.FirstIndex {
+		return nil
+	}
 	stream := sender.Stream()
 	buffer = append(buffer[:0], versionBits, stream.PayloadType)
 	if packet.Marker {
@@ -68,7 +71,7 @@ func (s *Session) EncryptRTP(now time.Time, buffer []byte, sender *rtpstream.Sen
 		packet.Payload = append(buffer, packet.Payload...)[len(buffer):]
 		stream.Codec.ShiftNumbers(packet.Payload, packet.Shift)
 	}
-	return s.keys.localRTP.sealRTP(buffer, packet.Payload, stream.SSRC, packet.Index+uint64(packet.RolloverShift)*rtpstream.SequenceNumberCount)
+	return s.keys.localRTP.sealRTP(buffer, packet.Payload, stream.SSRC, packet.Index+sender.Rollover.Offset)
 }
 
 func (s *Session) assignTransportNumber(now time.Time, history *rtpstream.NumberHistory, packet rtpstream.Packet) (number uint16, found bool) {
@@ -112,15 +115,17 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 		}
 		return ErrReplayed
 	}
-	inbound.failureCount, inbound.isContinued = 0, false
-	plaintext.IsNewest = index+1 == inbound.window.NextIndex()
+	inbound.failureCount, plaintext.IsNewest = 0, index+1 == inbound.window.NextIndex()
+	if inbound.isContinued && plaintext.IsNewest {
+		inbound.finishContinuation()
+	}
 	isValid, isNew := removePadding(packet), true
 	if s.FollowsAdvances && isValid {
 		index, isNew = inbound.acceptNumber(index)
+	} else if s.FollowsAdvances && packet.PayloadType == advancePayloadType {
+		inbound.ExpectOutage()
 	}
-	if inbound.numbering == nil || !inbound.numbering.awaitsAdvance {
-		s.recordArrival(now, &packet.Header, stream.Extensions.TransportSequence)
-	}
+	s.recordArrival(now, &packet.Header, stream.Extensions.TransportSequence)
 	if !isValid {
 		return ErrMalformed
 	} else if !isNew {

@@ -38,7 +38,7 @@ func (s *Session) ReceiveRTX(now time.Time, inbound *Inbound, plaintext *Plainte
 	if inbound.isContinued {
 		maxLead = maxContinuedRTXLead
 	}
-	if inbound.NextIndex() == 0 || index >= inbound.NextIndex()+maxLead || !inbound.window.Accept(index) {
+	if inbound.NextIndex() == 0 || inbound.IgnoresOutage() || index >= inbound.NextIndex()+maxLead || !inbound.window.Accept(index) {
 		return ErrReplayed
 	}
 	if err := plaintext.readPacket(stream, index); err != nil {

@@ -66,8 +66,8 @@ type Inbound struct {
 	rtpstream.Receiver
 	window       rtpstream.ReplayWindow
 	failureCount uint64
-	// numbering is nil unless the session FollowsAdvances.
-	numbering *numbering
+	// numbers separates the RTP numbers from the SRTP indexes. It is nil unless the session FollowsAdvances.
+	numbers *rtpstream.ReplayWindow
 	// isContinued lasts from ContinueInbound until the first original packet.
 	isContinued bool
 	// decoder is nil unless parity may follow for the newest frame.

@@ -105,7 +105,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.SendExchangeReply:
 		peer.SendExchangeReply(effect)
 	case cluster.SendFeedReply:
-		effect.Reply.AcceptsMirrors = n.config.ShadowCheckpoints
+		effect.Reply.AcceptsMirrors = n.config.MovingTransport
 		peer.SendFeedReply(effect)
 	case cluster.SendConfirmation:
 		effect.Tag.(chan cluster.SendConfirmation) <- effect

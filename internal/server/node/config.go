@@ -50,7 +50,7 @@ type Config struct {
 	AdminListenAddress netip.AddrPort
 	Security
 	RoomSettings
-	Shadow
+	Moving
 
 	// Capacity is the most load that the node takes. If 0, it is derived from the cores.
 	Capacity int64

@@ -10,13 +10,11 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-// Shadow holds the settings of shadow checkpoints. Its tags define their flags.
-type Shadow struct {
-	// ShadowCheckpoints measures how well a standby could continue its owner's transports, and what that would cost. It is
-	// off because no transport moves yet: users gain nothing, and the standby gets their SRTP keys. Turn it on, on all
-	// nodes, to evaluate a workload. journal/decisions/shadow-checkpoints.md has the results.
-	ShadowCheckpoints    bool   `help:"Experimental: send each room's SRTP keys and stream state to its standby, and count how well it predicts the forwarded packets. Media is not affected."`
-	ShadowSampleInterval uint32 `default:"256" placeholder:"COUNT" help:"Incoming packets per prediction of --shadow-checkpoints."`
+// Moving holds the settings of the moving transport. Its tags define their flags.
+type Moving struct {
+	// MovingTransport lets a standby continue its owner's transports, so that a takeover costs no keyframe and loses no
+	// media. It is off until it has passed the gate in journal/decisions/stream-state.md. Turn it on, on all nodes, to evaluate it.
+	MovingTransport bool `help:"Experimental: let a room's standby continue the clients' transports at a takeover, without a keyframe. The standby gets their SRTP keys."`
 }
 
 // mirrorTarget is the standby to which a roomDriver's media is mirrored.
@@ -31,7 +29,7 @@ type mirrorTarget struct {
 // sendFeed also directs the mirror of each fed room to its standby, if that accepts one.
 func (n *node) sendFeed(send cluster.SendFeed) cluster.FeedResult {
 	result := n.peers.SendFeed(n.ctx, send)
-	if !n.config.ShadowCheckpoints {
+	if !n.config.MovingTransport {
 		return result
 	}
 	isAccepted := result.Reply.AcceptsMirrors && len(result.Reply.Rooms) == len(send.Feed.Rooms) && peer.CanSendKeys(send.Target)
@@ -54,21 +52,21 @@ func (d *roomDriver) directMirror(target store.Node, fed cluster.FeedRoom, isFol
 	case isFollowing && (order > 0 || order == 0 && current.node != target):
 		current.node, current.epoch, current.number = target, epoch, fed.Number
 		d.media.SetMirror(&forward.MirrorConfig{
-			Epoch: epoch, SampleInterval: max(d.node.config.ShadowSampleInterval, 1),
-			Send: func(call forward.MirrorCall) { d.node.mirrors.QueueCall(target, d.id.Room, call) },
+			Epoch: epoch,
+			Send:  func(call forward.MirrorCall) { d.node.mirrors.QueueCall(target, d.id.Room, call) },
 		})
 	}
 }
 
 // getMirrorReceiver returns nil unless this node advertises that it accepts mirrors.
 func (n *node) getMirrorReceiver() peer.MirrorReceiver {
-	if !n.config.ShadowCheckpoints {
+	if !n.config.MovingTransport {
 		return nil
 	}
 	return func(roomName string, message []byte) []byte {
 		driver := n.findRoomDriver(roomName)
 		if driver == nil {
-			return nil
+			return n.engine.ReceiveMirror(message)
 		}
 		reply, err := driver.media.ReceiveMirror(message)
 		if err != nil {

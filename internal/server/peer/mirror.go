@@ -16,8 +16,9 @@ import (
 
 const (
 	mirrorPath = "/v1/mirror"
-	// After a call, the next one to that node waits for mirrorInterval, or for minMirrorInterval if a downlink waits for it.
-	mirrorInterval    = 50 * time.Millisecond
+	// Routine calls leave mirrorDelay after each multiple of forward.MirrorInterval, when every room with audio has had a batch.
+	mirrorDelay = 25 * time.Millisecond
+	// minMirrorInterval separates urgent calls.
 	minMirrorInterval = 5 * time.Millisecond
 	// mirrorRetryInterval follows a failed call.
 	mirrorRetryInterval = 500 * time.Millisecond
@@ -98,7 +99,15 @@ func (s *MirrorSender) QueueCall(target store.Node, roomName string, call forwar
 }
 
 func (s *MirrorSender) runQueue(target store.Node, queue *mirrorQueue) {
-	for calls := s.takeCalls(target, queue); len(calls) > 0; calls = s.takeCalls(target, queue) {
+	for {
+		select {
+		case <-queue.urgent:
+		case <-time.After(forward.MirrorInterval - (time.Duration(time.Now().UnixNano())-mirrorDelay)%forward.MirrorInterval):
+		}
+		calls := s.takeCalls(target, queue)
+		if len(calls) == 0 {
+			return
+		}
 		replies, err := s.sendCalls(target, calls)
 		if err != nil {
 			replies = make([][]byte, len(calls))
@@ -107,10 +116,8 @@ func (s *MirrorSender) runQueue(target store.Node, queue *mirrorQueue) {
 		for i, call := range calls {
 			call.Finish(replies[i])
 		}
-		time.Sleep(minMirrorInterval)
-		select {
-		case <-queue.urgent:
-		case <-time.After(mirrorInterval - minMirrorInterval):
+		if len(queue.urgent) > 0 || slices.ContainsFunc(calls, func(call queuedMirror) bool { return call.IsUrgent }) {
+			time.Sleep(minMirrorInterval)
 		}
 	}
 }
@@ -127,7 +134,9 @@ func (s *MirrorSender) takeCalls(target store.Node, queue *mirrorQueue) []queued
 		delete(s.queues, target)
 	}
 	calls := slices.Clone(queue.calls[:count])
-	queue.calls = slices.Delete(queue.calls, 0, count)
+	if queue.calls = slices.Delete(queue.calls, 0, count); len(queue.calls) > 0 && len(queue.urgent) == 0 {
+		queue.urgent <- struct{}{}
+	}
 	return calls
 }
 
