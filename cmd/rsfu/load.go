@@ -40,6 +40,7 @@ type loadRunCommand struct {
 	Runs          int        `placeholder:"N" default:"1" help:"Make this many runs with consecutive seeds and pool their samples."`
 	ServerBinary  string     `placeholder:"FILE" type:"existingfile" help:"Run the nodes and the store from this rsfu binary."`
 	UpgradeBinary string     `placeholder:"FILE" type:"existingfile" help:"Let restart_node and rolling_restart start this rsfu binary."`
+	NodeFlag      []string   `placeholder:"FLAG" sep:"none" help:"Pass this flag of rsfu server to every node, as in --node-flag=--moving-transport."`
 	ScaleTo       *int       `placeholder:"NODES" help:"Change the number of nodes, and the rooms with it, keeping the participants per node."`
 	Workers       uint16     `placeholder:"N" help:"Spread the participants over this many processes. The default follows from the load and the cores."`
 	WorkerCores   uint16     `placeholder:"N" help:"Let each of these processes use this many cores. The default is 2 to 4."`
@@ -122,12 +123,12 @@ func (c *loadRunCommand) buildOptions() (runner.Options, error) {
 	if err != nil {
 		return runner.Options{}, err
 	}
-	if remote != nil && (c.ServerBinary != "" || c.UpgradeBinary != "") {
-		return runner.Options{}, errors.New("--server-binary and --upgrade-binary cannot be used with --url")
+	if remote != nil && (c.ServerBinary != "" || c.UpgradeBinary != "" || len(c.NodeFlag) > 0) {
+		return runner.Options{}, errors.New("--server-binary, --upgrade-binary and --node-flag cannot be used with --url")
 	}
 	executable, err := os.Executable()
 	return runner.Options{
-		ServerBinary: cmp.Or(c.ServerBinary, executable), UpgradeBinary: c.UpgradeBinary, Remote: remote,
+		ServerBinary: cmp.Or(c.ServerBinary, executable), UpgradeBinary: c.UpgradeBinary, NodeArguments: c.NodeFlag, Remote: remote,
 		HistoryDirectory: c.History, Progress: os.Stderr, StartTime: c.Remote.StartTime,
 		Workers: worker.Options{
 			Command: []string{executable, "load", "worker"}, Shard: c.Remote.Shard,

@@ -23,15 +23,16 @@ type cluster struct {
 	logs           *nodelog.Scanner
 }
 
-func startCluster(ctx context.Context, s *scenario.Scenario, binary, directory string, shared *worker.SharedState) (*cluster, error) {
+func startCluster(ctx context.Context, s *scenario.Scenario, options *Options, directory string, shared *worker.SharedState) (*cluster, error) {
 	router := newRouter(s.Cluster.NodeCount, s.ExpandEvents(), shared.ClientGates[:])
 	config := localcluster.Config{
-		Binary: binary, Directory: directory, Router: router, Regions: s.Cluster.Regions,
+		Binary: options.ServerBinary, Directory: directory, Router: router, Regions: s.Cluster.Regions,
 		NodeCount: s.Cluster.NodeCount, StoreMemberCount: s.Cluster.StoreMemberCount, NodeCoreCount: s.Cluster.NodeCoreCount, ZoneCount: s.Cluster.ZoneCount,
 	}
 	if capacity := s.Cluster.NodeCapacity; capacity != 0 {
 		config.NodeArguments = []string{"--capacity", strconv.Itoa(capacity)}
 	}
+	config.NodeArguments = append(config.NodeArguments, options.NodeArguments...)
 	if delay := s.Cluster.FsyncDelay; delay.Duration > 0 {
 		config.MemberWrapper = buildFsyncWrapper(delay)
 	}

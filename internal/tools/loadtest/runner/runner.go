@@ -27,6 +27,8 @@ const defaultResumeWindow = 30 * time.Second
 type Options struct {
 	// ServerBinary runs the nodes and store members.
 	ServerBinary string
+	// NodeArguments are added to those of every node.
+	NodeArguments []string
 	// UpgradeBinary, if set, is what a node runs after a planned restart.
 	UpgradeBinary string
 	// Remote, if set, replaces the cluster that the run would start.
@@ -105,7 +107,7 @@ func (r *run) recordRun(ctx context.Context, temporaryDirectory string) (err err
 func (r *run) recordLocalCluster(ctx context.Context, directory string) (err error) {
 	s := r.scenario
 	r.progress.printf("Starting the cluster: %d node and %d store processes", s.Cluster.NodeCount, s.Cluster.StoreMemberCount)
-	if r.cluster, err = startCluster(ctx, s, r.options.ServerBinary, directory, r.workers.Shared); err != nil {
+	if r.cluster, err = startCluster(ctx, s, &r.options, directory, r.workers.Shared); err != nil {
 		return fmt.Errorf("start cluster: %w", err)
 	}
 	err = r.recordHistory(ctx, r.cluster.describeTarget(), defaultResumeWindow)
