@@ -17,6 +17,7 @@ type roomCommand struct {
 	List              roomListCommand              `cmd:"" help:"List the rooms."`
 	Show              roomShowCommand              `cmd:"" help:"Show one room."`
 	Participants      roomParticipantsCommand      `cmd:"" help:"List a room's participants."`
+	Quality           roomQualityCommand           `cmd:"" help:"Show the connection quality of a room's participants, now and since their joins."`
 	Restrictions      roomRestrictionsCommand      `cmd:"" help:"List a room's mutes, changed grants, removals and bans."`
 	Mute              roomMuteCommand              `cmd:"" help:"Mute a participant's tracks. Only the participant can unmute them."`
 	Grant             roomGrantCommand             `cmd:"" help:"Replace a participant's grants."`

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -35,6 +36,8 @@ type follower struct {
 	sentIndex       uint64
 	unsent          [][]byte
 	unsentByteCount int
+	// sentQuality is the last replica.Follow.Quality.
+	sentQuality []byte
 	// wasSent tells that the node may have a replica, and isFollowing that it has confirmed one.
 	wasSent, isFollowing bool
 	// mayLink tells that the pace of new links allows the clients to link to the node.
@@ -65,6 +68,9 @@ func (f *follower) takeFeed() FeedRoom {
 	}
 	if follow.Snapshot != nil || !slices.Equal(f.sentOrder, f.room.speakerOrder) {
 		follow.SpeakerOrder, f.sentOrder = f.room.speakerOrder, f.room.speakerOrder
+	}
+	if follow.Snapshot != nil || !bytes.Equal(f.sentQuality, f.room.quality) {
+		follow.Quality, f.sentQuality = f.room.quality, f.room.quality
 	}
 	if !f.wasSent {
 		f.firstSequence = committed.State.Sequence

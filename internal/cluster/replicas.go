@@ -211,6 +211,7 @@ func (input ReplicaReport) applyTo(a *Agent) {
 		return
 	case running != nil:
 		a.handleRoomSize(running, input.Report.Size)
+		running.quality = input.Report.Quality
 		running.setLinkLimits(input.Report.LinkLimits)
 		running.setSpeakerOrder(input.Report.SpeakerOrder)
 	}

@@ -43,6 +43,8 @@ type runningRoom struct {
 	committed    replica.Committed
 	linkLimits   replica.LinkLimits
 	speakerOrder []string
+	// quality is the last replica.Report.Quality. It waits for the next feed.
+	quality []byte
 	// handoverTarget, if set, is fed instead of the node at standbyURL.
 	handoverTarget *store.Node
 	// standby, which may be nil, is among followers. standbyCount counts the namings.

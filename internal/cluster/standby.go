@@ -79,7 +79,8 @@ func (a *Agent) followRoom(owner store.Node, fed FeedRoom) (progress FeedProgres
 		local.number, local.receivedIndex, local.fedAt, local.linkedURL = fed.Number, fed.Follow.Position.Index, a.uptime, owner.URL
 		local.isCandidate, local.fedLoad = fed.IsCandidate, fed.Load
 		a.removeLimitIfCurrent(local)
-		if fed.Follow.Snapshot != nil || len(fed.Follow.Batches)+len(fed.Follow.SpeakerOrder) > 0 || !maps.Equal(fed.Follow.LinkLimits, local.linkLimits) {
+		if fed.Follow.Snapshot != nil || len(fed.Follow.Batches)+len(fed.Follow.SpeakerOrder)+len(fed.Follow.Quality) > 0 ||
+			!maps.Equal(fed.Follow.LinkLimits, local.linkLimits) {
 			local.linkLimits = fed.Follow.LinkLimits
 			a.emit(SendToRoom{Room: fed.Room, Input: fed.Follow})
 		}

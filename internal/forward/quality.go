@@ -14,6 +14,13 @@ type QualityHandler func(ratings map[uint64]quality.Rating)
 // SetQualityHandler replaces the room's handler. A room without one measures nothing.
 func (r *Room) SetQualityHandler(handle QualityHandler) { r.qualityHandler.Store(&handle) }
 
+// MeasurementHandler takes the measurements of the connected transports of an activated room, by id, every
+// quality.SampleInterval. It must not block.
+type MeasurementHandler func(measurements map[uint64]quality.Measurement)
+
+// SetMeasurementHandler replaces the room's handler, which is called only in a room with a QualityHandler.
+func (r *Room) SetMeasurementHandler(handle MeasurementHandler) { r.measurementHandler.Store(&handle) }
+
 // qualityWarmUpCount is the number of samples before the first report. The first one discards the counts from before the
 // activation, and a quality.Meter needs two more to find a transport that was already degraded at the previous node.
 const qualityWarmUpCount = 3
@@ -39,16 +46,35 @@ func (m *qualityMonitor) update(r *router) {
 	if r.now.Before(m.nextSampleAt) {
 		return
 	}
-	m.nextSampleAt, m.sampleCount = r.now.Add(quality.SampleInterval), m.sampleCount+1
+	// The samples keep their phase, so that their number measures time.
+	m.nextSampleAt, m.sampleCount = m.nextSampleAt.Add(quality.SampleInterval), m.sampleCount+1
+	if m.nextSampleAt.Sub(r.now) < quality.SampleInterval/2 {
+		m.nextSampleAt = r.now.Add(quality.SampleInterval)
+	}
 	maps.DeleteFunc(m.meters, func(p *peer, _ quality.Meter) bool { return p.isClosed })
 	var ratings map[uint64]quality.Rating
+	var measurements map[uint64]quality.Measurement
+	handleMeasurements := r.room.measurementHandler.Load()
+	if handleMeasurements != nil && m.sampleCount > 1 {
+		measurements = make(map[uint64]quality.Measurement, len(r.peers))
+	}
 	for _, p := range r.peers {
-		if rating := m.addSample(p, p.takeQualitySample()); !rating.IsGood() {
+		sample := p.takeQualitySample()
+		rating := m.addSample(p, sample)
+		if measurements != nil && p.isActive {
+			measurements[p.entry.ID] = quality.Measurement{
+				Sample: sample, Rating: rating, Limit: p.reportedLimit, IsTCP: p.address.tcp != nil, IsRelayed: p.address.getRelayURL() != "",
+			}
+		}
+		if !rating.IsGood() {
 			if ratings == nil {
 				ratings = map[uint64]quality.Rating{}
 			}
 			ratings[p.entry.ID] = rating
 		}
+	}
+	if measurements != nil {
+		(*handleMeasurements)(measurements)
 	}
 	if m.sampleCount == qualityWarmUpCount || m.sampleCount > qualityWarmUpCount && !maps.Equal(ratings, m.reported) {
 		m.reported = ratings

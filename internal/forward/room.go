@@ -28,19 +28,20 @@ type PauseHandler func(transportID uint64, trackIDs []string)
 
 // Room is the handle of one room. It is safe for concurrent use, and no method waits for a worker.
 type Room struct {
-	engine          *Engine
-	pauseHandler    atomic.Pointer[PauseHandler]
-	limitHandler    atomic.Pointer[LimitHandler]
-	demandHandler   atomic.Pointer[DemandHandler]
-	speakerHandler  atomic.Pointer[SpeakerHandler]
-	loudnessHandler atomic.Pointer[LoudnessHandler]
-	qualityHandler  atomic.Pointer[QualityHandler]
-	activityHandler atomic.Pointer[ActivityHandler]
-	transportCount  atomic.Int64
-	permit          permit
-	standbyMirror   standbyMirror
-	dispatch        dispatchState
-	usage           usageCounters
+	engine             *Engine
+	pauseHandler       atomic.Pointer[PauseHandler]
+	limitHandler       atomic.Pointer[LimitHandler]
+	demandHandler      atomic.Pointer[DemandHandler]
+	speakerHandler     atomic.Pointer[SpeakerHandler]
+	loudnessHandler    atomic.Pointer[LoudnessHandler]
+	qualityHandler     atomic.Pointer[QualityHandler]
+	measurementHandler atomic.Pointer[MeasurementHandler]
+	activityHandler    atomic.Pointer[ActivityHandler]
+	transportCount     atomic.Int64
+	permit             permit
+	standbyMirror      standbyMirror
+	dispatch           dispatchState
+	usage              usageCounters
 
 	mutex      sync.Mutex
 	transports []table.Transport

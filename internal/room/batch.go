@@ -52,6 +52,7 @@ type Record struct {
 	MessagesDeletedThrough uint64
 	MessageReceipt         *Receipt
 	RecordingChoice        *RecordingChoice
+	Quality                QualitySummaries
 }
 
 // Rejection stores the final outcome of a request that produced no event.

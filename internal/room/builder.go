@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/quality"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -18,6 +19,8 @@ type BatchBuilder struct {
 	// GroupChangeCount is the number of changes in its protocol.EventGroups.
 	GroupChangeCount int
 	WebhookFilter    WebhookFilter
+	// GetMeasuredQuality, if set, returns what the owner has measured of a session.
+	GetMeasuredQuality func(SecretHash) quality.Summary
 	// changes are the events that have no webhooks yet.
 	changes []rosterChange
 }
@@ -75,11 +78,11 @@ func (b *BatchBuilder) getLastChange() *rosterChange {
 }
 
 func (b *BatchBuilder) appendEvent(event protocol.Event, credentials *Credentials) {
-	before := b.State.Roster
+	before, endedQuality := b.State.Roster, b.completeQuality(event)
 	event.Sequence = before.Sequence + 1
 	event.IsHidden = b.State.isHidden(event.Identity) || event.Participant != nil && event.Participant.Kind.IsHidden()
 	b.appendRecord(Record{Event: &event, Credentials: credentials})
-	b.changes = append(b.changes, rosterChange{event: &event, before: before, after: b.State.Roster})
+	b.changes = append(b.changes, rosterChange{event: &event, before: before, after: b.State.Roster, endedQuality: endedQuality})
 }
 
 func (b *BatchBuilder) appendRecord(record Record) {

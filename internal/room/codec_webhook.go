@@ -24,6 +24,7 @@ func encodeWebhook(webhook *Webhook) *roompb.Webhook {
 		Detail:               webhook.Detail,
 		MutedBy:              string(webhook.MutedBy),
 		GroupChanges:         convertAll(webhook.GroupChanges, encodeGroupChange),
+		Quality:              convertOptional(webhook.Quality, encodeSessionQuality),
 	}
 	if webhook.Track != nil {
 		stored.Track = encodeTrack(*webhook.Track)
@@ -49,6 +50,7 @@ func decodeWebhook(stored *roompb.Webhook) *Webhook {
 		Detail:           stored.Detail,
 		MutedBy:          MuteSource(stored.MutedBy),
 		GroupChanges:     convertAll(stored.GroupChanges, decodeGroupChange),
+		Quality:          convertOptional(stored.Quality, decodeSessionQuality),
 	}
 	if stored.Track != nil {
 		webhook.Track = new(decodeTrack(stored.Track))

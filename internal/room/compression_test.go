@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -118,6 +119,12 @@ func (g textGenerator) buildLargestState(t *testing.T, addParticipants func(*tes
 		}
 		g.Shuffle(len(trackIDs), func(i, j int) { trackIDs[i], trackIDs[j] = trackIDs[j], trackIDs[i] })
 		participants[index].Exceptions = trackIDs
+	}
+	for _, session := range state.sessions {
+		for _, field := range session.Quality.Summary.ListFields() {
+			*field = g.Uint64N(1 << 32)
+		}
+		session.Quality.ReconnectCount, session.Quality.ReconnectingDuration, session.Quality.ReconnectingSince = 1<<20, 24*time.Hour, startTime
 	}
 	state.Roster = roster.New(state.Sequence, participants)
 	state.Room = builder.State.Room

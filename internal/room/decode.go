@@ -68,6 +68,7 @@ func decodeSnapshot(data []byte) (State, error) {
 			Credentials: *decodeCredentials(session.Credentials),
 			Identity:    participant.Identity,
 			Outcomes:    convertAll(session.Outcomes, decodeOutcome),
+			Quality:     *decodeSessionQuality(session.Quality),
 		})
 	}
 	state.Roster = roster.New(snapshot.Sequence, participants)
@@ -100,6 +101,7 @@ func decodeRecord(stored *roompb.Record) Record {
 		MessagesDeletedThrough: stored.MessagesDeletedThrough,
 		MessageReceipt:         convertOptional(stored.MessageReceipt, decodeReceipt),
 		RecordingChoice:        convertOptional(stored.RecordingChoice, decodeRecordingChoice),
+		Quality:                decodeQualitySummaries(stored.Quality),
 	}
 	if stored.Rejection != nil {
 		record.Rejection = &Rejection{Identity: stored.Rejection.Identity, Outcome: decodeOutcome(stored.Rejection.Outcome)}

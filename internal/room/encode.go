@@ -52,7 +52,12 @@ func (s State) EncodeSnapshot() []byte {
 		RecordingChoice:       convertOptional(s.recordingChoice, encodeRecordingChoice),
 	}
 	for index, participant := range participants {
+		var storedQuality *roompb.SessionQuality
+		if quality := s.sessions[index].Quality; quality != (SessionQuality{}) {
+			storedQuality = encodeSessionQuality(&quality)
+		}
 		snapshot.Sessions = append(snapshot.Sessions, &roompb.Session{
+			Quality:          storedQuality,
 			Participant:      encodeParticipant(&participant),
 			Credentials:      encodeCredentials(&s.sessions[index].Credentials),
 			Outcomes:         convertAll(s.sessions[index].Outcomes, encodeOutcome),
@@ -90,6 +95,7 @@ func encodeRecord(record Record) *roompb.Record {
 		MessagesDeletedThrough: record.MessagesDeletedThrough,
 		MessageReceipt:         convertOptional(record.MessageReceipt, encodeReceipt),
 		RecordingChoice:        convertOptional(record.RecordingChoice, encodeRecordingChoice),
+		Quality:                encodeQualitySummaries(record.Quality),
 	}
 	if record.Rejection != nil {
 		stored.Rejection = &roompb.Rejection{Identity: record.Rejection.Identity, Outcome: encodeOutcome(record.Rejection.Outcome)}

@@ -292,6 +292,9 @@ func TestFormat1RemainsReadable(t *testing.T) {
 		for index, session := range restored.State.sessions {
 			// The fixture has neither of these optional fields.
 			session.JoinedAt, session.RequestedAutoSubscribe = startTime, expected.State.sessions[index].RequestedAutoSubscribe
+			if snapshotIndex != 0 {
+				session.Quality = expected.State.sessions[index].Quality // Its snapshot counts no reconnects.
+			}
 		}
 		restored.State.Room.StartedAtUnixMs = startTime.UnixMilli() // Its snapshot has no time from which to derive this.
 		require.Equal(t, expected.State, restored.State)

@@ -44,6 +44,7 @@ type Session struct {
 	Identity string
 	// Outcomes are those of the last protocol.MaxPendingRequests requests, oldest first.
 	Outcomes []protocol.Outcome
+	Quality  SessionQuality
 }
 
 // LastRequestID returns the id of the last request that has an outcome, or 0.

@@ -144,6 +144,8 @@ func (s *State) applyRecord(now time.Time, record Record) error {
 		s.messageReceipts = appendBounded(s.messageReceipts, record.MessageReceipt, maxReceipts)
 	case record.RecordingChoice != nil:
 		s.recordingChoice = record.RecordingChoice
+	case record.Quality != nil:
+		s.storeQuality(record.Quality)
 	default:
 		return errors.New("record is empty")
 	}
@@ -175,6 +177,8 @@ func (s *State) applyEvent(now time.Time, event protocol.Event, credentials *Cre
 			return fmt.Errorf("%s event %d has no credentials", event.Type, event.Sequence)
 		}
 		s.sessions = slices.Insert(slices.Clip(s.sessions), index, &Session{Credentials: *credentials, Identity: event.Identity})
+	case event.Type == protocol.EventPresence:
+		s.copySession(index).Quality.recordPresence(event.Presence, now)
 	case event.Type == protocol.EventGrantsChanged:
 		s.copySession(index).Grants = *event.Grants
 	case event.Type != protocol.EventLeft && event.RequestID != 0:

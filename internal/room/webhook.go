@@ -67,6 +67,7 @@ type Webhook struct {
 	Reason              protocol.ErrorCode        // ParticipantLeft, RoomFinished, RecordingStopped, RecordingFailed
 	Detail              string                    // RecordingFailed
 	Kind                protocol.ParticipantKind  // participant types
+	Quality             *SessionQuality           // ParticipantLeft
 	MutedBy             MuteSource                // TrackMuted
 	Attributes          *protocol.AttributeChange // AttributesChanged
 	GroupChanges        []protocol.GroupChange    // GroupsChanged
@@ -84,8 +85,8 @@ func (b *BatchBuilder) AppendWebhooks() {
 				webhook.MessagesExpireAt = b.State.History.GetExpiry()
 			}
 			if !b.State.IsFinalized {
-				// The previous release would repeat the webhook without this field, and a repetition must have the same body.
-				webhook.MutedBy = ""
+				// The previous release would repeat the webhook without these fields, and a repetition must have the same body.
+				webhook.MutedBy, webhook.Quality = "", nil
 			}
 			webhook.Number, webhook.Sequence, webhook.Time = b.State.LastWebhook+1, change.event.Sequence, b.Batch.Time
 			b.appendRecord(Record{Webhook: &webhook})
@@ -116,6 +117,8 @@ func (b Batch) Webhooks() []Webhook {
 type rosterChange struct {
 	event         *protocol.Event
 	before, after roster.Roster
+	// endedQuality is that of the session that event ends.
+	endedQuality *SessionQuality
 	// failure is that of a recorder's leave.
 	failure *protocol.RecordingFailure
 	// lastVisibleReason is set if the session ends because that of the last visible participant has, for this reason.
@@ -168,7 +171,7 @@ func (c rosterChange) describeLeave(participant protocol.Participant) Webhook {
 	webhook := Webhook{Identity: participant.Identity, SessionID: participant.SessionID, Reason: cmp.Or(c.event.Reason, protocol.CodeSessionReplaced)}
 	switch {
 	case participant.Kind != protocol.ParticipantRecorder:
-		webhook.Type, webhook.Kind = ParticipantLeft, participant.Kind
+		webhook.Type, webhook.Kind, webhook.Quality = ParticipantLeft, participant.Kind, c.endedQuality
 	case c.failure != nil:
 		webhook.Type, webhook.Reason, webhook.Detail = RecordingFailed, protocol.ErrorCode(c.failure.Cause), c.failure.Detail
 	case slices.Contains(recorderLossReasons, webhook.Reason):

@@ -53,6 +53,9 @@ func (w *writer) startWrite() {
 	batch := w.replica.beginBatch()
 	commands := w.decideCommands(batch)
 	w.decideSessionChanges(batch)
+	if !w.status.Degraded && !w.replica.storeStatus.IsNearlyFull {
+		w.replica.qualityLog.saveIfDue(w.replica.uptime, batch)
+	}
 	w.appendWebhooks(batch)
 	w.outbox.SaveCursor(batch, w.replica.uptime)
 	if len(batch.Batch.Records) == 0 && len(batch.Batch.FinishedWebhooks) == 0 {

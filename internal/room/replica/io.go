@@ -172,6 +172,8 @@ type Effects struct {
 	Transitions  []Transition
 	// MessageResults are for the metrics.
 	MessageResults []MessageResult
+	// Quality, if set, replaces the last one for the admin API.
+	Quality *MeasuredQuality
 	// NeedsStep asks for another Step as soon as these effects are carried out.
 	NeedsStep bool
 	// NextStepDelay, unless it is 0, asks for another Step after at most that time.

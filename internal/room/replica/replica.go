@@ -86,6 +86,7 @@ type Replica struct {
 	// hasUrgentMessages defers offers to the next Step, so that what this one sends is not delayed.
 	hasUrgentMessages bool
 	quality           qualityBoard
+	qualityLog        qualityLog
 	ranking           trackRanking
 	// codecByTrackID is the buffer of listDownlinks, and trackBuffer that of refreshSubscriptions.
 	codecByTrackID map[string]codec.Codec

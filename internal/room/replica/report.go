@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ type Report struct {
 	Size         Size
 	LinkLimits   LinkLimits
 	SpeakerOrder selection.Order
+	// Quality is the encoding of an owner's room.QualitySummaries, for its standby. It is immutable.
+	Quality []byte
 
 	// The other fields are set by a replica that does not own the room.
 
@@ -50,13 +53,15 @@ func (r *Replica) publishReport() {
 	report := Report{Position: r.position, IsOwner: r.writer != nil}
 	if report.IsOwner {
 		report.Size, report.LinkLimits, report.SpeakerOrder = r.writer.getSize(), r.collectLinkLimits(), r.ranking.order
+		report.Quality = r.qualityLog.feed
 	} else {
 		r.describeLinks(&report)
 	}
 	previous := r.reported
 	if report.Position != previous.Position || report.IsOwner != previous.IsOwner || report.Size != previous.Size ||
 		report.IsNegotiating != previous.IsNegotiating || report.HasSingleLinkClient != previous.HasSingleLinkClient ||
-		report.HeardID != previous.HeardID || !maps.Equal(report.LinkLimits, previous.LinkLimits) || !slices.Equal(report.SpeakerOrder, previous.SpeakerOrder) ||
+		report.HeardID != previous.HeardID || !bytes.Equal(report.Quality, previous.Quality) ||
+		!maps.Equal(report.LinkLimits, previous.LinkLimits) || !slices.Equal(report.SpeakerOrder, previous.SpeakerOrder) ||
 		report.SilentCount != previous.SilentCount || report.IsOwnerSilent != previous.IsOwnerSilent || !slices.Equal(report.Waiting, previous.Waiting) {
 		r.reported, r.effects.Report = report, &report
 	}

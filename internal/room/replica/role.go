@@ -37,6 +37,8 @@ type Follow struct {
 	LinkLimits LinkLimits `json:"link_limits,omitempty"`
 	// SpeakerOrder is the owner's, in a large room. It is set with a snapshot, and when it has changed.
 	SpeakerOrder selection.Order `json:"speaker_order,omitempty"`
+	// Quality is the owner's Report.Quality, unless an earlier Follow had it.
+	Quality []byte `json:"quality,omitempty"`
 }
 
 // Activate is the Input that makes a standby ask the publishers to send to it, before it owns the room.
@@ -82,6 +84,7 @@ func (input Follow) applyTo(r *Replica) {
 		return
 	}
 	r.recordOwnerLimits(input.LinkLimits)
+	r.qualityLog.adoptFeed(input.Quality)
 	if input.Snapshot != nil {
 		restored, err := room.Restore(store.Log{Snapshot: input.Snapshot, SnapshotIndex: input.Position.Index})
 		if err != nil {

@@ -40,6 +40,7 @@ func (r *Replica) listCapabilities() []string {
 func (r *Replica) beginBatch() *room.BatchBuilder {
 	batch := r.state.BeginBatch(r.position.Epoch, r.now)
 	batch.WebhookFilter = r.config.WebhookFilter
+	batch.GetMeasuredQuality = r.qualityLog.getSummary
 	if r.storeStatus.IsFinalized {
 		batch.MarkFinalized()
 	}

@@ -113,7 +113,8 @@ type Record struct {
 	// Format 3: the receipt of a message from the backend.
 	MessageReceipt *Receipt `protobuf:"bytes,32,opt,name=message_receipt,json=messageReceipt,proto3" json:"message_receipt,omitempty"`
 	// Format 3.
-	RecordingChoice *RecordingChoice `protobuf:"bytes,33,opt,name=recording_choice,json=recordingChoice,proto3" json:"recording_choice,omitempty"`
+	RecordingChoice *RecordingChoice  `protobuf:"bytes,33,opt,name=recording_choice,json=recordingChoice,proto3" json:"recording_choice,omitempty"`
+	Quality         *QualitySummaries `protobuf:"bytes,34,opt,name=quality,proto3" json:"quality,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -235,6 +236,13 @@ func (x *Record) GetMessageReceipt() *Receipt {
 func (x *Record) GetRecordingChoice() *RecordingChoice {
 	if x != nil {
 		return x.RecordingChoice
+	}
+	return nil
+}
+
+func (x *Record) GetQuality() *QualitySummaries {
+	if x != nil {
+		return x.Quality
 	}
 	return nil
 }
@@ -736,8 +744,10 @@ type Session struct {
 	// Subscription exceptions, as indexes into the concatenated tracks of all sessions. With track
 	// ids, a room at its limits would exceed the store's request size.
 	ExceptionIndexes []uint32 `protobuf:"varint,4,rep,packed,name=exception_indexes,json=exceptionIndexes,proto3" json:"exception_indexes,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A reader that erases this only shortens the record.
+	Quality       *SessionQuality `protobuf:"bytes,30,opt,name=quality,proto3" json:"quality,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Session) Reset() {
@@ -798,6 +808,187 @@ func (x *Session) GetExceptionIndexes() []uint32 {
 	return nil
 }
 
+func (x *Session) GetQuality() *SessionQuality {
+	if x != nil {
+		return x.Quality
+	}
+	return nil
+}
+
+type SessionQuality struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The values of quality.Summary.ListFields.
+	Summary                 []uint64 `protobuf:"varint,1,rep,packed,name=summary,proto3" json:"summary,omitempty"`
+	ReconnectCount          uint64   `protobuf:"varint,2,opt,name=reconnect_count,json=reconnectCount,proto3" json:"reconnect_count,omitempty"`
+	ReconnectingMs          int64    `protobuf:"varint,3,opt,name=reconnecting_ms,json=reconnectingMs,proto3" json:"reconnecting_ms,omitempty"`
+	ReconnectingSinceUnixMs int64    `protobuf:"varint,4,opt,name=reconnecting_since_unix_ms,json=reconnectingSinceUnixMs,proto3" json:"reconnecting_since_unix_ms,omitempty"`
+	DurationMs              int64    `protobuf:"varint,5,opt,name=duration_ms,json=durationMs,proto3" json:"duration_ms,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *SessionQuality) Reset() {
+	*x = SessionQuality{}
+	mi := &file_room_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionQuality) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionQuality) ProtoMessage() {}
+
+func (x *SessionQuality) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionQuality.ProtoReflect.Descriptor instead.
+func (*SessionQuality) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SessionQuality) GetSummary() []uint64 {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
+func (x *SessionQuality) GetReconnectCount() uint64 {
+	if x != nil {
+		return x.ReconnectCount
+	}
+	return 0
+}
+
+func (x *SessionQuality) GetReconnectingMs() int64 {
+	if x != nil {
+		return x.ReconnectingMs
+	}
+	return 0
+}
+
+func (x *SessionQuality) GetReconnectingSinceUnixMs() int64 {
+	if x != nil {
+		return x.ReconnectingSinceUnixMs
+	}
+	return 0
+}
+
+func (x *SessionQuality) GetDurationMs() int64 {
+	if x != nil {
+		return x.DurationMs
+	}
+	return 0
+}
+
+type QualitySummaries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Entries       []*QualityEntry        `protobuf:"bytes,1,rep,name=entries,proto3" json:"entries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QualitySummaries) Reset() {
+	*x = QualitySummaries{}
+	mi := &file_room_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QualitySummaries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QualitySummaries) ProtoMessage() {}
+
+func (x *QualitySummaries) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QualitySummaries.ProtoReflect.Descriptor instead.
+func (*QualitySummaries) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *QualitySummaries) GetEntries() []*QualityEntry {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+type QualityEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first 8 bytes of the session's secret hash.
+	SessionKey    uint64   `protobuf:"fixed64,1,opt,name=session_key,json=sessionKey,proto3" json:"session_key,omitempty"`
+	Summary       []uint64 `protobuf:"varint,2,rep,packed,name=summary,proto3" json:"summary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *QualityEntry) Reset() {
+	*x = QualityEntry{}
+	mi := &file_room_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *QualityEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*QualityEntry) ProtoMessage() {}
+
+func (x *QualityEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_room_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use QualityEntry.ProtoReflect.Descriptor instead.
+func (*QualityEntry) Descriptor() ([]byte, []int) {
+	return file_room_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *QualityEntry) GetSessionKey() uint64 {
+	if x != nil {
+		return x.SessionKey
+	}
+	return 0
+}
+
+func (x *QualityEntry) GetSummary() []uint64 {
+	if x != nil {
+		return x.Summary
+	}
+	return nil
+}
+
 type Participant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Identity      string                 `protobuf:"bytes,1,opt,name=identity,proto3" json:"identity,omitempty"`
@@ -816,7 +1007,7 @@ type Participant struct {
 
 func (x *Participant) Reset() {
 	*x = Participant{}
-	mi := &file_room_proto_msgTypes[7]
+	mi := &file_room_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +1019,7 @@ func (x *Participant) String() string {
 func (*Participant) ProtoMessage() {}
 
 func (x *Participant) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[7]
+	mi := &file_room_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +1032,7 @@ func (x *Participant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Participant.ProtoReflect.Descriptor instead.
 func (*Participant) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{7}
+	return file_room_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Participant) GetIdentity() string {
@@ -921,7 +1112,7 @@ type Track struct {
 
 func (x *Track) Reset() {
 	*x = Track{}
-	mi := &file_room_proto_msgTypes[8]
+	mi := &file_room_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1124,7 @@ func (x *Track) String() string {
 func (*Track) ProtoMessage() {}
 
 func (x *Track) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[8]
+	mi := &file_room_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1137,7 @@ func (x *Track) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Track.ProtoReflect.Descriptor instead.
 func (*Track) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{8}
+	return file_room_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Track) GetId() string {
@@ -1005,7 +1196,7 @@ type Credentials struct {
 
 func (x *Credentials) Reset() {
 	*x = Credentials{}
-	mi := &file_room_proto_msgTypes[9]
+	mi := &file_room_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1208,7 @@ func (x *Credentials) String() string {
 func (*Credentials) ProtoMessage() {}
 
 func (x *Credentials) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[9]
+	mi := &file_room_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1221,7 @@ func (x *Credentials) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credentials.ProtoReflect.Descriptor instead.
 func (*Credentials) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{9}
+	return file_room_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Credentials) GetSecretHash() []byte {
@@ -1122,7 +1313,7 @@ type Outcome struct {
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_room_proto_msgTypes[10]
+	mi := &file_room_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1325,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[10]
+	mi := &file_room_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1338,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{10}
+	return file_room_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Outcome) GetRequestId() uint64 {
@@ -1194,7 +1385,7 @@ type EndedSession struct {
 
 func (x *EndedSession) Reset() {
 	*x = EndedSession{}
-	mi := &file_room_proto_msgTypes[11]
+	mi := &file_room_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1206,7 +1397,7 @@ func (x *EndedSession) String() string {
 func (*EndedSession) ProtoMessage() {}
 
 func (x *EndedSession) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[11]
+	mi := &file_room_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1219,7 +1410,7 @@ func (x *EndedSession) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EndedSession.ProtoReflect.Descriptor instead.
 func (*EndedSession) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{11}
+	return file_room_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *EndedSession) GetSecretHash() []byte {
@@ -1282,7 +1473,7 @@ type FutureToken struct {
 
 func (x *FutureToken) Reset() {
 	*x = FutureToken{}
-	mi := &file_room_proto_msgTypes[12]
+	mi := &file_room_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1485,7 @@ func (x *FutureToken) String() string {
 func (*FutureToken) ProtoMessage() {}
 
 func (x *FutureToken) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[12]
+	mi := &file_room_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1498,7 @@ func (x *FutureToken) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FutureToken.ProtoReflect.Descriptor instead.
 func (*FutureToken) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{12}
+	return file_room_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *FutureToken) GetIdentityDigest() []byte {
@@ -1337,7 +1528,7 @@ type Grants struct {
 
 func (x *Grants) Reset() {
 	*x = Grants{}
-	mi := &file_room_proto_msgTypes[13]
+	mi := &file_room_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1540,7 @@ func (x *Grants) String() string {
 func (*Grants) ProtoMessage() {}
 
 func (x *Grants) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[13]
+	mi := &file_room_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1553,7 @@ func (x *Grants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grants.ProtoReflect.Descriptor instead.
 func (*Grants) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{13}
+	return file_room_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grants) GetPublishKinds() []string {
@@ -1411,7 +1602,7 @@ type AttributeGrants struct {
 
 func (x *AttributeGrants) Reset() {
 	*x = AttributeGrants{}
-	mi := &file_room_proto_msgTypes[14]
+	mi := &file_room_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1423,7 +1614,7 @@ func (x *AttributeGrants) String() string {
 func (*AttributeGrants) ProtoMessage() {}
 
 func (x *AttributeGrants) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[14]
+	mi := &file_room_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1436,7 +1627,7 @@ func (x *AttributeGrants) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeGrants.ProtoReflect.Descriptor instead.
 func (*AttributeGrants) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{14}
+	return file_room_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AttributeGrants) GetOwn() []string {
@@ -1470,7 +1661,7 @@ type AttributeChange struct {
 
 func (x *AttributeChange) Reset() {
 	*x = AttributeChange{}
-	mi := &file_room_proto_msgTypes[15]
+	mi := &file_room_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1482,7 +1673,7 @@ func (x *AttributeChange) String() string {
 func (*AttributeChange) ProtoMessage() {}
 
 func (x *AttributeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[15]
+	mi := &file_room_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1495,7 +1686,7 @@ func (x *AttributeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AttributeChange.ProtoReflect.Descriptor instead.
 func (*AttributeChange) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{15}
+	return file_room_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AttributeChange) GetRoom() map[string]string {
@@ -1522,7 +1713,7 @@ type ParticipantAttributes struct {
 
 func (x *ParticipantAttributes) Reset() {
 	*x = ParticipantAttributes{}
-	mi := &file_room_proto_msgTypes[16]
+	mi := &file_room_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1534,7 +1725,7 @@ func (x *ParticipantAttributes) String() string {
 func (*ParticipantAttributes) ProtoMessage() {}
 
 func (x *ParticipantAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[16]
+	mi := &file_room_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1547,7 +1738,7 @@ func (x *ParticipantAttributes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ParticipantAttributes.ProtoReflect.Descriptor instead.
 func (*ParticipantAttributes) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{16}
+	return file_room_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ParticipantAttributes) GetIdentity() string {
@@ -1574,7 +1765,7 @@ type RecordingChoice struct {
 
 func (x *RecordingChoice) Reset() {
 	*x = RecordingChoice{}
-	mi := &file_room_proto_msgTypes[17]
+	mi := &file_room_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1777,7 @@ func (x *RecordingChoice) String() string {
 func (*RecordingChoice) ProtoMessage() {}
 
 func (x *RecordingChoice) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[17]
+	mi := &file_room_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1790,7 @@ func (x *RecordingChoice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordingChoice.ProtoReflect.Descriptor instead.
 func (*RecordingChoice) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{17}
+	return file_room_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecordingChoice) GetEnabled() bool {
@@ -1630,7 +1821,7 @@ type PendingRecording struct {
 
 func (x *PendingRecording) Reset() {
 	*x = PendingRecording{}
-	mi := &file_room_proto_msgTypes[18]
+	mi := &file_room_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1642,7 +1833,7 @@ func (x *PendingRecording) String() string {
 func (*PendingRecording) ProtoMessage() {}
 
 func (x *PendingRecording) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[18]
+	mi := &file_room_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1655,7 +1846,7 @@ func (x *PendingRecording) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRecording.ProtoReflect.Descriptor instead.
 func (*PendingRecording) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{18}
+	return file_room_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PendingRecording) GetFormatVersion() uint32 {
@@ -1712,7 +1903,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_room_proto_msgTypes[19]
+	mi := &file_room_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1915,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[19]
+	mi := &file_room_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1928,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{19}
+	return file_room_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Restriction) GetIdentity() string {
@@ -1813,7 +2004,7 @@ type Mute struct {
 
 func (x *Mute) Reset() {
 	*x = Mute{}
-	mi := &file_room_proto_msgTypes[20]
+	mi := &file_room_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +2016,7 @@ func (x *Mute) String() string {
 func (*Mute) ProtoMessage() {}
 
 func (x *Mute) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[20]
+	mi := &file_room_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +2029,7 @@ func (x *Mute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mute.ProtoReflect.Descriptor instead.
 func (*Mute) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{20}
+	return file_room_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Mute) GetKind() string {
@@ -1867,7 +2058,7 @@ type Closure struct {
 
 func (x *Closure) Reset() {
 	*x = Closure{}
-	mi := &file_room_proto_msgTypes[21]
+	mi := &file_room_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +2070,7 @@ func (x *Closure) String() string {
 func (*Closure) ProtoMessage() {}
 
 func (x *Closure) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[21]
+	mi := &file_room_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2083,7 @@ func (x *Closure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Closure.ProtoReflect.Descriptor instead.
 func (*Closure) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{21}
+	return file_room_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Closure) GetClosedUnixMs() int64 {
@@ -1929,7 +2120,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_room_proto_msgTypes[22]
+	mi := &file_room_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2132,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[22]
+	mi := &file_room_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2145,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{22}
+	return file_room_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Receipt) GetKeyDigest() []byte {
@@ -2011,13 +2202,14 @@ type Webhook struct {
 	Detail               string           `protobuf:"bytes,34,opt,name=detail,proto3" json:"detail,omitempty"`
 	MutedBy              string           `protobuf:"bytes,35,opt,name=muted_by,json=mutedBy,proto3" json:"muted_by,omitempty"`
 	GroupChanges         []*GroupChange   `protobuf:"bytes,36,rep,name=group_changes,json=groupChanges,proto3" json:"group_changes,omitempty"`
+	Quality              *SessionQuality  `protobuf:"bytes,37,opt,name=quality,proto3" json:"quality,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Webhook) Reset() {
 	*x = Webhook{}
-	mi := &file_room_proto_msgTypes[23]
+	mi := &file_room_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2221,7 @@ func (x *Webhook) String() string {
 func (*Webhook) ProtoMessage() {}
 
 func (x *Webhook) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[23]
+	mi := &file_room_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2234,7 @@ func (x *Webhook) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Webhook.ProtoReflect.Descriptor instead.
 func (*Webhook) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{23}
+	return file_room_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Webhook) GetNumber() uint64 {
@@ -2157,6 +2349,13 @@ func (x *Webhook) GetGroupChanges() []*GroupChange {
 	return nil
 }
 
+func (x *Webhook) GetQuality() *SessionQuality {
+	if x != nil {
+		return x.Quality
+	}
+	return nil
+}
+
 // Message is a durable message of the application.
 type Message struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2174,7 +2373,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_room_proto_msgTypes[24]
+	mi := &file_room_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2385,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[24]
+	mi := &file_room_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2398,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{24}
+	return file_room_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Message) GetSequence() uint64 {
@@ -2274,7 +2473,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_room_proto_msgTypes[25]
+	mi := &file_room_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2286,7 +2485,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[25]
+	mi := &file_room_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2299,7 +2498,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{25}
+	return file_room_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *History) GetArchivedThrough() uint64 {
@@ -2356,7 +2555,7 @@ type Span struct {
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_room_proto_msgTypes[26]
+	mi := &file_room_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2368,7 +2567,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[26]
+	mi := &file_room_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2381,7 +2580,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{26}
+	return file_room_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Span) GetLastSequence() uint64 {
@@ -2422,7 +2621,7 @@ type SenderUsage struct {
 
 func (x *SenderUsage) Reset() {
 	*x = SenderUsage{}
-	mi := &file_room_proto_msgTypes[27]
+	mi := &file_room_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2633,7 @@ func (x *SenderUsage) String() string {
 func (*SenderUsage) ProtoMessage() {}
 
 func (x *SenderUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[27]
+	mi := &file_room_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2646,7 @@ func (x *SenderUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SenderUsage.ProtoReflect.Descriptor instead.
 func (*SenderUsage) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{27}
+	return file_room_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SenderUsage) GetIdentityHash() uint64 {
@@ -2474,7 +2673,7 @@ type Segment struct {
 
 func (x *Segment) Reset() {
 	*x = Segment{}
-	mi := &file_room_proto_msgTypes[28]
+	mi := &file_room_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2685,7 @@ func (x *Segment) String() string {
 func (*Segment) ProtoMessage() {}
 
 func (x *Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_room_proto_msgTypes[28]
+	mi := &file_room_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2698,7 @@ func (x *Segment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Segment.ProtoReflect.Descriptor instead.
 func (*Segment) Descriptor() ([]byte, []int) {
-	return file_room_proto_rawDescGZIP(), []int{28}
+	return file_room_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Segment) GetMessages() []*Message {
@@ -2520,7 +2719,7 @@ const file_room_proto_rawDesc = "" +
 	"\ftime_unix_ms\x18\x02 \x01(\x03R\n" +
 	"timeUnixMs\x12+\n" +
 	"\arecords\x18\x03 \x03(\v2\x11.rsfu.room.RecordR\arecords\x12+\n" +
-	"\x11finished_webhooks\x18\x04 \x03(\x04R\x10finishedWebhooks\"\xa7\x05\n" +
+	"\x11finished_webhooks\x18\x04 \x03(\x04R\x10finishedWebhooks\"\xde\x05\n" +
 	"\x06Record\x12&\n" +
 	"\x05event\x18\x01 \x01(\v2\x10.rsfu.room.EventR\x05event\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x122\n" +
@@ -2534,7 +2733,8 @@ const file_room_proto_rawDesc = "" +
 	"\x10archived_through\x18\x1e \x01(\x04R\x0farchivedThrough\x128\n" +
 	"\x18messages_deleted_through\x18\x1f \x01(\x04R\x16messagesDeletedThrough\x12;\n" +
 	"\x0fmessage_receipt\x18  \x01(\v2\x12.rsfu.room.ReceiptR\x0emessageReceipt\x12E\n" +
-	"\x10recording_choice\x18! \x01(\v2\x1a.rsfu.room.RecordingChoiceR\x0frecordingChoice\"\xe8\x04\n" +
+	"\x10recording_choice\x18! \x01(\v2\x1a.rsfu.room.RecordingChoiceR\x0frecordingChoice\x125\n" +
+	"\aquality\x18\" \x01(\v2\x1b.rsfu.room.QualitySummariesR\aquality\"\xe8\x04\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1a\n" +
@@ -2595,12 +2795,26 @@ const file_room_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a9\n" +
 	"\vGroupsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xda\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8f\x02\n" +
 	"\aSession\x128\n" +
 	"\vparticipant\x18\x01 \x01(\v2\x16.rsfu.room.ParticipantR\vparticipant\x128\n" +
 	"\vcredentials\x18\x02 \x01(\v2\x16.rsfu.room.CredentialsR\vcredentials\x12.\n" +
 	"\boutcomes\x18\x03 \x03(\v2\x12.rsfu.room.OutcomeR\boutcomes\x12+\n" +
-	"\x11exception_indexes\x18\x04 \x03(\rR\x10exceptionIndexes\"\x8c\x04\n" +
+	"\x11exception_indexes\x18\x04 \x03(\rR\x10exceptionIndexes\x123\n" +
+	"\aquality\x18\x1e \x01(\v2\x19.rsfu.room.SessionQualityR\aquality\"\xda\x01\n" +
+	"\x0eSessionQuality\x12\x18\n" +
+	"\asummary\x18\x01 \x03(\x04R\asummary\x12'\n" +
+	"\x0freconnect_count\x18\x02 \x01(\x04R\x0ereconnectCount\x12'\n" +
+	"\x0freconnecting_ms\x18\x03 \x01(\x03R\x0ereconnectingMs\x12;\n" +
+	"\x1areconnecting_since_unix_ms\x18\x04 \x01(\x03R\x17reconnectingSinceUnixMs\x12\x1f\n" +
+	"\vduration_ms\x18\x05 \x01(\x03R\n" +
+	"durationMs\"E\n" +
+	"\x10QualitySummaries\x121\n" +
+	"\aentries\x18\x01 \x03(\v2\x17.rsfu.room.QualityEntryR\aentries\"I\n" +
+	"\fQualityEntry\x12\x1f\n" +
+	"\vsession_key\x18\x01 \x01(\x06R\n" +
+	"sessionKey\x12\x18\n" +
+	"\asummary\x18\x02 \x03(\x04R\asummary\"\x8c\x04\n" +
 	"\vParticipant\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -2719,7 +2933,7 @@ const file_room_proto_rawDesc = "" +
 	"\x0ecommand_digest\x18\x02 \x01(\fR\rcommandDigest\x12,\n" +
 	"\aoutcome\x18\x03 \x01(\v2\x12.rsfu.room.OutcomeR\aoutcome\x12#\n" +
 	"\rsession_count\x18\x04 \x01(\x04R\fsessionCount\x12$\n" +
-	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\xa7\x04\n" +
+	"\x0eexpiry_unix_ms\x18\x05 \x01(\x03R\fexpiryUnixMs\"\xdc\x04\n" +
 	"\aWebhook\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12 \n" +
@@ -2740,7 +2954,8 @@ const file_room_proto_rawDesc = "" +
 	"attributes\x12\x16\n" +
 	"\x06detail\x18\" \x01(\tR\x06detail\x12\x19\n" +
 	"\bmuted_by\x18# \x01(\tR\amutedBy\x12;\n" +
-	"\rgroup_changes\x18$ \x03(\v2\x16.rsfu.room.GroupChangeR\fgroupChanges\"\xbf\x01\n" +
+	"\rgroup_changes\x18$ \x03(\v2\x16.rsfu.room.GroupChangeR\fgroupChanges\x123\n" +
+	"\aquality\x18% \x01(\v2\x19.rsfu.room.SessionQualityR\aquality\"\xbf\x01\n" +
 	"\aMessage\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\tR\x04from\x12\x12\n" +
@@ -2783,7 +2998,7 @@ func file_room_proto_rawDescGZIP() []byte {
 	return file_room_proto_rawDescData
 }
 
-var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_room_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_room_proto_goTypes = []any{
 	(*Batch)(nil),                 // 0: rsfu.room.Batch
 	(*Record)(nil),                // 1: rsfu.room.Record
@@ -2792,92 +3007,99 @@ var file_room_proto_goTypes = []any{
 	(*Rejection)(nil),             // 4: rsfu.room.Rejection
 	(*Snapshot)(nil),              // 5: rsfu.room.Snapshot
 	(*Session)(nil),               // 6: rsfu.room.Session
-	(*Participant)(nil),           // 7: rsfu.room.Participant
-	(*Track)(nil),                 // 8: rsfu.room.Track
-	(*Credentials)(nil),           // 9: rsfu.room.Credentials
-	(*Outcome)(nil),               // 10: rsfu.room.Outcome
-	(*EndedSession)(nil),          // 11: rsfu.room.EndedSession
-	(*FutureToken)(nil),           // 12: rsfu.room.FutureToken
-	(*Grants)(nil),                // 13: rsfu.room.Grants
-	(*AttributeGrants)(nil),       // 14: rsfu.room.AttributeGrants
-	(*AttributeChange)(nil),       // 15: rsfu.room.AttributeChange
-	(*ParticipantAttributes)(nil), // 16: rsfu.room.ParticipantAttributes
-	(*RecordingChoice)(nil),       // 17: rsfu.room.RecordingChoice
-	(*PendingRecording)(nil),      // 18: rsfu.room.PendingRecording
-	(*Restriction)(nil),           // 19: rsfu.room.Restriction
-	(*Mute)(nil),                  // 20: rsfu.room.Mute
-	(*Closure)(nil),               // 21: rsfu.room.Closure
-	(*Receipt)(nil),               // 22: rsfu.room.Receipt
-	(*Webhook)(nil),               // 23: rsfu.room.Webhook
-	(*Message)(nil),               // 24: rsfu.room.Message
-	(*History)(nil),               // 25: rsfu.room.History
-	(*Span)(nil),                  // 26: rsfu.room.Span
-	(*SenderUsage)(nil),           // 27: rsfu.room.SenderUsage
-	(*Segment)(nil),               // 28: rsfu.room.Segment
-	nil,                           // 29: rsfu.room.Snapshot.AttributesEntry
-	nil,                           // 30: rsfu.room.Snapshot.GroupsEntry
-	nil,                           // 31: rsfu.room.Participant.AttributesEntry
-	nil,                           // 32: rsfu.room.Participant.AttributeSequencesEntry
-	nil,                           // 33: rsfu.room.AttributeChange.RoomEntry
-	nil,                           // 34: rsfu.room.ParticipantAttributes.AttributesEntry
+	(*SessionQuality)(nil),        // 7: rsfu.room.SessionQuality
+	(*QualitySummaries)(nil),      // 8: rsfu.room.QualitySummaries
+	(*QualityEntry)(nil),          // 9: rsfu.room.QualityEntry
+	(*Participant)(nil),           // 10: rsfu.room.Participant
+	(*Track)(nil),                 // 11: rsfu.room.Track
+	(*Credentials)(nil),           // 12: rsfu.room.Credentials
+	(*Outcome)(nil),               // 13: rsfu.room.Outcome
+	(*EndedSession)(nil),          // 14: rsfu.room.EndedSession
+	(*FutureToken)(nil),           // 15: rsfu.room.FutureToken
+	(*Grants)(nil),                // 16: rsfu.room.Grants
+	(*AttributeGrants)(nil),       // 17: rsfu.room.AttributeGrants
+	(*AttributeChange)(nil),       // 18: rsfu.room.AttributeChange
+	(*ParticipantAttributes)(nil), // 19: rsfu.room.ParticipantAttributes
+	(*RecordingChoice)(nil),       // 20: rsfu.room.RecordingChoice
+	(*PendingRecording)(nil),      // 21: rsfu.room.PendingRecording
+	(*Restriction)(nil),           // 22: rsfu.room.Restriction
+	(*Mute)(nil),                  // 23: rsfu.room.Mute
+	(*Closure)(nil),               // 24: rsfu.room.Closure
+	(*Receipt)(nil),               // 25: rsfu.room.Receipt
+	(*Webhook)(nil),               // 26: rsfu.room.Webhook
+	(*Message)(nil),               // 27: rsfu.room.Message
+	(*History)(nil),               // 28: rsfu.room.History
+	(*Span)(nil),                  // 29: rsfu.room.Span
+	(*SenderUsage)(nil),           // 30: rsfu.room.SenderUsage
+	(*Segment)(nil),               // 31: rsfu.room.Segment
+	nil,                           // 32: rsfu.room.Snapshot.AttributesEntry
+	nil,                           // 33: rsfu.room.Snapshot.GroupsEntry
+	nil,                           // 34: rsfu.room.Participant.AttributesEntry
+	nil,                           // 35: rsfu.room.Participant.AttributeSequencesEntry
+	nil,                           // 36: rsfu.room.AttributeChange.RoomEntry
+	nil,                           // 37: rsfu.room.ParticipantAttributes.AttributesEntry
 }
 var file_room_proto_depIdxs = []int32{
 	1,  // 0: rsfu.room.Batch.records:type_name -> rsfu.room.Record
 	2,  // 1: rsfu.room.Record.event:type_name -> rsfu.room.Event
-	9,  // 2: rsfu.room.Record.credentials:type_name -> rsfu.room.Credentials
+	12, // 2: rsfu.room.Record.credentials:type_name -> rsfu.room.Credentials
 	4,  // 3: rsfu.room.Record.rejection:type_name -> rsfu.room.Rejection
-	11, // 4: rsfu.room.Record.refusal:type_name -> rsfu.room.EndedSession
-	19, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
-	21, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
-	22, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
-	23, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
-	22, // 9: rsfu.room.Record.message_receipt:type_name -> rsfu.room.Receipt
-	17, // 10: rsfu.room.Record.recording_choice:type_name -> rsfu.room.RecordingChoice
-	7,  // 11: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
-	8,  // 12: rsfu.room.Event.track:type_name -> rsfu.room.Track
-	13, // 13: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
-	24, // 14: rsfu.room.Event.message:type_name -> rsfu.room.Message
-	15, // 15: rsfu.room.Event.attributes:type_name -> rsfu.room.AttributeChange
-	3,  // 16: rsfu.room.Event.group_changes:type_name -> rsfu.room.GroupChange
-	10, // 17: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
-	6,  // 18: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
-	11, // 19: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
-	19, // 20: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
-	21, // 21: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
-	22, // 22: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
-	25, // 23: rsfu.room.Snapshot.history:type_name -> rsfu.room.History
-	22, // 24: rsfu.room.Snapshot.message_receipts:type_name -> rsfu.room.Receipt
-	29, // 25: rsfu.room.Snapshot.attributes:type_name -> rsfu.room.Snapshot.AttributesEntry
-	17, // 26: rsfu.room.Snapshot.recording_choice:type_name -> rsfu.room.RecordingChoice
-	30, // 27: rsfu.room.Snapshot.groups:type_name -> rsfu.room.Snapshot.GroupsEntry
-	7,  // 28: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
-	9,  // 29: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
-	10, // 30: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
-	8,  // 31: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
-	31, // 32: rsfu.room.Participant.attributes:type_name -> rsfu.room.Participant.AttributesEntry
-	32, // 33: rsfu.room.Participant.attribute_sequences:type_name -> rsfu.room.Participant.AttributeSequencesEntry
-	14, // 34: rsfu.room.Credentials.attribute_grants:type_name -> rsfu.room.AttributeGrants
-	12, // 35: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
-	14, // 36: rsfu.room.Grants.attributes:type_name -> rsfu.room.AttributeGrants
-	33, // 37: rsfu.room.AttributeChange.room:type_name -> rsfu.room.AttributeChange.RoomEntry
-	16, // 38: rsfu.room.AttributeChange.participants:type_name -> rsfu.room.ParticipantAttributes
-	34, // 39: rsfu.room.ParticipantAttributes.attributes:type_name -> rsfu.room.ParticipantAttributes.AttributesEntry
-	20, // 40: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
-	13, // 41: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
-	10, // 42: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
-	8,  // 43: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
-	24, // 44: rsfu.room.Webhook.message:type_name -> rsfu.room.Message
-	15, // 45: rsfu.room.Webhook.attributes:type_name -> rsfu.room.AttributeChange
-	3,  // 46: rsfu.room.Webhook.group_changes:type_name -> rsfu.room.GroupChange
-	24, // 47: rsfu.room.History.recent:type_name -> rsfu.room.Message
-	26, // 48: rsfu.room.History.spans:type_name -> rsfu.room.Span
-	27, // 49: rsfu.room.Span.senders:type_name -> rsfu.room.SenderUsage
-	24, // 50: rsfu.room.Segment.messages:type_name -> rsfu.room.Message
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	14, // 4: rsfu.room.Record.refusal:type_name -> rsfu.room.EndedSession
+	22, // 5: rsfu.room.Record.restriction:type_name -> rsfu.room.Restriction
+	24, // 6: rsfu.room.Record.closure:type_name -> rsfu.room.Closure
+	25, // 7: rsfu.room.Record.receipt:type_name -> rsfu.room.Receipt
+	26, // 8: rsfu.room.Record.webhook:type_name -> rsfu.room.Webhook
+	25, // 9: rsfu.room.Record.message_receipt:type_name -> rsfu.room.Receipt
+	20, // 10: rsfu.room.Record.recording_choice:type_name -> rsfu.room.RecordingChoice
+	8,  // 11: rsfu.room.Record.quality:type_name -> rsfu.room.QualitySummaries
+	10, // 12: rsfu.room.Event.participant:type_name -> rsfu.room.Participant
+	11, // 13: rsfu.room.Event.track:type_name -> rsfu.room.Track
+	16, // 14: rsfu.room.Event.grants:type_name -> rsfu.room.Grants
+	27, // 15: rsfu.room.Event.message:type_name -> rsfu.room.Message
+	18, // 16: rsfu.room.Event.attributes:type_name -> rsfu.room.AttributeChange
+	3,  // 17: rsfu.room.Event.group_changes:type_name -> rsfu.room.GroupChange
+	13, // 18: rsfu.room.Rejection.outcome:type_name -> rsfu.room.Outcome
+	6,  // 19: rsfu.room.Snapshot.sessions:type_name -> rsfu.room.Session
+	14, // 20: rsfu.room.Snapshot.ended_sessions:type_name -> rsfu.room.EndedSession
+	22, // 21: rsfu.room.Snapshot.restrictions:type_name -> rsfu.room.Restriction
+	24, // 22: rsfu.room.Snapshot.closure:type_name -> rsfu.room.Closure
+	25, // 23: rsfu.room.Snapshot.receipts:type_name -> rsfu.room.Receipt
+	28, // 24: rsfu.room.Snapshot.history:type_name -> rsfu.room.History
+	25, // 25: rsfu.room.Snapshot.message_receipts:type_name -> rsfu.room.Receipt
+	32, // 26: rsfu.room.Snapshot.attributes:type_name -> rsfu.room.Snapshot.AttributesEntry
+	20, // 27: rsfu.room.Snapshot.recording_choice:type_name -> rsfu.room.RecordingChoice
+	33, // 28: rsfu.room.Snapshot.groups:type_name -> rsfu.room.Snapshot.GroupsEntry
+	10, // 29: rsfu.room.Session.participant:type_name -> rsfu.room.Participant
+	12, // 30: rsfu.room.Session.credentials:type_name -> rsfu.room.Credentials
+	13, // 31: rsfu.room.Session.outcomes:type_name -> rsfu.room.Outcome
+	7,  // 32: rsfu.room.Session.quality:type_name -> rsfu.room.SessionQuality
+	9,  // 33: rsfu.room.QualitySummaries.entries:type_name -> rsfu.room.QualityEntry
+	11, // 34: rsfu.room.Participant.tracks:type_name -> rsfu.room.Track
+	34, // 35: rsfu.room.Participant.attributes:type_name -> rsfu.room.Participant.AttributesEntry
+	35, // 36: rsfu.room.Participant.attribute_sequences:type_name -> rsfu.room.Participant.AttributeSequencesEntry
+	17, // 37: rsfu.room.Credentials.attribute_grants:type_name -> rsfu.room.AttributeGrants
+	15, // 38: rsfu.room.EndedSession.future_token:type_name -> rsfu.room.FutureToken
+	17, // 39: rsfu.room.Grants.attributes:type_name -> rsfu.room.AttributeGrants
+	36, // 40: rsfu.room.AttributeChange.room:type_name -> rsfu.room.AttributeChange.RoomEntry
+	19, // 41: rsfu.room.AttributeChange.participants:type_name -> rsfu.room.ParticipantAttributes
+	37, // 42: rsfu.room.ParticipantAttributes.attributes:type_name -> rsfu.room.ParticipantAttributes.AttributesEntry
+	23, // 43: rsfu.room.Restriction.mutes:type_name -> rsfu.room.Mute
+	16, // 44: rsfu.room.Restriction.grants:type_name -> rsfu.room.Grants
+	13, // 45: rsfu.room.Receipt.outcome:type_name -> rsfu.room.Outcome
+	11, // 46: rsfu.room.Webhook.track:type_name -> rsfu.room.Track
+	27, // 47: rsfu.room.Webhook.message:type_name -> rsfu.room.Message
+	18, // 48: rsfu.room.Webhook.attributes:type_name -> rsfu.room.AttributeChange
+	3,  // 49: rsfu.room.Webhook.group_changes:type_name -> rsfu.room.GroupChange
+	7,  // 50: rsfu.room.Webhook.quality:type_name -> rsfu.room.SessionQuality
+	27, // 51: rsfu.room.History.recent:type_name -> rsfu.room.Message
+	29, // 52: rsfu.room.History.spans:type_name -> rsfu.room.Span
+	30, // 53: rsfu.room.Span.senders:type_name -> rsfu.room.SenderUsage
+	27, // 54: rsfu.room.Segment.messages:type_name -> rsfu.room.Message
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_room_proto_init() }
@@ -2891,7 +3113,7 @@ func file_room_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_room_proto_rawDesc), len(file_room_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -125,7 +125,7 @@ func validateRequest(request *http.Request) error {
 	resource := path.Base(request.Pattern)
 	query, err := url.ParseQuery(request.URL.RawQuery)
 	var parameters []string
-	if slices.Contains([]string{"rooms", "participants", "restrictions", "nodes", "pending-recordings"}, resource) {
+	if slices.Contains([]string{"rooms", "participants", "quality", "restrictions", "nodes", "pending-recordings"}, resource) {
 		parameters = []string{"limit", "after"}
 	} else if resource == "messages" && request.Method == http.MethodGet {
 		parameters = messageParameters

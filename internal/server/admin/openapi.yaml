@@ -203,6 +203,17 @@ paths:
       responses:
         "200": {description: The change is saved., content: {application/json: {schema: {$ref: "#/components/schemas/SavedEvent"}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/rooms/{room}/quality:
+    get:
+      operationId: listQuality
+      summary: List the connection quality of the live sessions, sorted by identity.
+      parameters:
+        - $ref: "#/components/parameters/room"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/after"
+      responses:
+        "200": {description: One page., content: {application/json: {schema: {$ref: "#/components/schemas/QualityPage"}}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/rooms/{room}/groups:
     get:
       operationId: getGroups
@@ -480,6 +491,59 @@ components:
         group: {type: string, description: The breakout group. A hidden participant has none.}
         grants: {$ref: "#/components/schemas/Grants"}
         joined_at: {type: string, format: date-time}
+    ParticipantQuality:
+      type: object
+      required: [identity, session_id, presence, summary]
+      properties:
+        identity: {type: string}
+        session_id: {type: string}
+        presence: {type: string, enum: [connected, reconnecting]}
+        current: {$ref: "#/components/schemas/CurrentReport"}
+        summary: {$ref: "#/components/schemas/QualityReport"}
+    CurrentReport:
+      type: object
+      description: The last 2 s of a connection.
+      required: [level, uplink_loss, downlink_loss, transport, relayed, video_count, paused_video_count, audio_paused]
+      properties:
+        level: {type: string, enum: [good, fair, poor]}
+        cause: {type: string, description: "server_load, downlink_bandwidth, uplink_loss, downlink_loss or latency. Absent while the level is good."}
+        rtt_ms: {type: integer}
+        uplink_loss: {type: number, description: "The fraction of the packets that are lost before repair, from 0 to 1."}
+        downlink_loss: {type: number}
+        limit_kbps: {type: integer, description: Absent unless congestion control limits the downlink.}
+        transport: {type: string, enum: [udp, tcp]}
+        relayed: {type: boolean, description: The media passes through another node.}
+        video_count: {type: integer, description: The videos that the client shows.}
+        paused_video_count: {type: integer}
+        audio_paused: {type: boolean}
+    QualityReport:
+      type: object
+      description: A session since its join. The webhook participant.left has the same object.
+      required: [duration_s, reconnect_count, reconnecting_s, measured_s, fair_s, poor_s, uplink_loss, downlink_loss, video_paused_s, audio_paused_s, tcp_s, relayed_s, move_count]
+      properties:
+        duration_s: {type: number}
+        reconnect_count: {type: integer}
+        reconnecting_s: {type: number}
+        measured_s: {type: integer, description: The time that the following fields cover.}
+        fair_s: {type: integer}
+        poor_s: {type: integer}
+        causes_s: {type: object, additionalProperties: {type: integer}, description: "The time at fair or poor, by cause."}
+        rtt_mean_ms: {type: integer}
+        rtt_max_ms: {type: integer}
+        uplink_loss: {type: number}
+        downlink_loss: {type: number}
+        limit_min_kbps: {type: integer}
+        video_paused_s: {type: integer}
+        audio_paused_s: {type: integer}
+        tcp_s: {type: integer}
+        relayed_s: {type: integer}
+        move_count: {type: integer, description: How often the node that forwarded the session's media changed.}
+    QualityPage:
+      type: object
+      required: [items]
+      properties:
+        items: {type: array, items: {$ref: "#/components/schemas/ParticipantQuality"}}
+        next: {type: string}
     Restriction:
       type: object
       required: [identity, banned, expires_at]

@@ -14,6 +14,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/quality"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -54,7 +56,7 @@ func TestDocumentSchemasHaveTheFieldsOfTheirTypes(t *testing.T) {
 	_, document := fetchDocument(t)
 	for _, value := range []any{
 		Room{}, Participant{}, Restriction{}, Node{}, Upgrade{}, MuteRequest{}, MoveRequest{}, protocol.Grants{}, protocol.Track{}, protocol.Error{},
-		PendingRecording{}, protocol.AttributeChange{}, protocol.AttributeGrants{},
+		PendingRecording{}, protocol.AttributeChange{}, protocol.AttributeGrants{}, ParticipantQuality{}, quality.CurrentReport{}, room.QualityReport{},
 	} {
 		var names []string
 		for _, field := range reflect.VisibleFields(reflect.TypeOf(value)) {

@@ -98,6 +98,7 @@ func (s *Server) listRoutes() map[string]handler {
 		"DELETE /v1/rooms/{room}/participants/{identity}":     s.newModerationHandler(room.ModerationRemove),
 		"POST /v1/rooms/{room}/participants/{identity}/mute":  s.newModerationHandler(room.ModerationMute),
 		"PUT /v1/rooms/{room}/participants/{identity}/grants": s.newModerationHandler(room.ModerationSetGrants),
+		"GET /v1/rooms/{room}/quality":                        s.listQuality,
 		"GET /v1/rooms/{room}/restrictions":                   s.listRestrictions,
 		"PUT /v1/rooms/{room}/bans/{identity}":                s.newModerationHandler(room.ModerationBan),
 		"DELETE /v1/rooms/{room}/bans/{identity}":             s.newModerationHandler(room.ModerationUnban),

@@ -13,15 +13,16 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// Command is a write that one node has to carry out. Exactly one of the pointers is set.
+// Command is a write, or a read of measurements, that one node has to carry out. Exactly one of the pointers is set.
 type Command struct {
-	// Room is set with Moderation, Move and RefusedDeletion, which go to its owner.
+	// Room is set with Moderation, Move, RefusedDeletion and ReadQuality, which go to its owner.
 	Room       string           `json:"room,omitempty"`
 	Moderation *room.Moderation `json:"moderation,omitempty"`
 	Move       *MoveRequest     `json:"move,omitempty"`
 	Draining   *bool            `json:"draining,omitempty"`
 	// RefusedDeletion tells the owner that the precondition of a forced deletion was outdated.
 	RefusedDeletion *struct{} `json:"refused_deletion,omitempty"`
+	ReadQuality     *struct{} `json:"read_quality,omitempty"`
 	// Incarnation is the expected receiver of Draining.
 	Incarnation string `json:"incarnation,omitempty"`
 	// Revision is that of the read of the store that preceded this attempt. With it the receiver refuses an
@@ -35,11 +36,12 @@ type Command struct {
 	ReceiptID string `json:"receipt_id,omitempty"`
 }
 
-// CommandResult has an Error if the Command failed, and the other fields only for a Moderation.
+// CommandResult has an Error if the Command failed, Quality for a ReadQuality, and the other fields only for a Moderation.
 type CommandResult struct {
 	room.ModerationResult
 	// IsUnconfirmed accompanies a retry error if the moderation is saved, but another node may still forward the room.
-	IsUnconfirmed bool `json:"unconfirmed,omitempty"`
+	IsUnconfirmed bool         `json:"unconfirmed,omitempty"`
+	Quality       OwnerQuality `json:"quality,omitzero"`
 }
 
 // NewRetryResult returns the result that asks for a repetition of the Command.

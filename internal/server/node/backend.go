@@ -11,7 +11,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// executeCommand carries out a write that the admin API of any node has sent to this one.
+// executeCommand carries out a command that the admin API of any node has sent to this one.
 func (n *node) executeCommand(ctx context.Context, command admin.Command) (result admin.CommandResult) {
 	switch {
 	case command.Moderation != nil && command.Moderation.Validate() == nil:
@@ -22,6 +22,8 @@ func (n *node) executeCommand(ctx context.Context, command admin.Command) (resul
 		} else if err != nil {
 			result.Error = protocol.Errorf(protocol.CodeRetry, "%v", err)
 		}
+	case command.ReadQuality != nil:
+		result.Quality = n.readQuality(command.Room)
 	case command.RefusedDeletion != nil:
 		n.sendToAgent(cluster.RefusedDeletion{Room: command.Room})
 	case command.Draining != nil:
@@ -98,6 +100,9 @@ func (n *node) confirmModeration(ctx context.Context, roomName string, saved rep
 func (d *roomDriver) executeBackendEffects(effects replica.Effects) {
 	for _, reply := range effects.ModerationReplies {
 		reply.Tag.(chan replica.ModerationReply) <- reply
+	}
+	if effects.Quality != nil {
+		d.quality.Store(effects.Quality)
 	}
 	d.executeWebhookEffects(effects)
 }

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
@@ -31,6 +32,8 @@ type roomDriver struct {
 	// connections are those that the replica was given, and must be closed if it fails.
 	connections  map[replica.ConnectionID]bool
 	mirrorTarget mirrorTarget
+	// quality is the last replica.Effects.Quality.
+	quality atomic.Pointer[replica.MeasuredQuality]
 }
 
 func (n *node) startReplica(id cluster.ReplicaID) {
@@ -94,6 +97,9 @@ func (d *roomDriver) runReplica() (err error) {
 	d.media.SetSpeakerHandler(func(transportIDs []uint64) { d.deliver(replica.Speakers{TransportIDs: transportIDs}) })
 	d.media.SetLoudnessHandler(func(loudness map[uint64]float64) { d.deliver(replica.Loudness{ByTransportID: loudness}) })
 	d.media.SetQualityHandler(func(ratings map[uint64]quality.Rating) { d.deliver(replica.Quality{Ratings: ratings}) })
+	d.media.SetMeasurementHandler(func(measurements map[uint64]quality.Measurement) {
+		d.inbox.Append(replica.Measurements{ByTransportID: measurements})
+	})
 	d.media.SetDemandHandler(func(transportID uint64, demand protocol.Layers) {
 		d.deliver(replica.LayerDemand{TransportID: transportID, Layers: demand})
 	})

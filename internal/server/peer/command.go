@@ -15,7 +15,7 @@ const (
 	placementCommandTimeout = 6 * time.Second
 )
 
-// CommandExecutor carries out a write of the admin API. It returns when ctx ends at the latest.
+// CommandExecutor carries out a command of the admin API. It returns when ctx ends at the latest.
 type CommandExecutor func(ctx context.Context, command admin.Command) admin.CommandResult
 
 func (execute CommandExecutor) ServeHTTP(response http.ResponseWriter, request *http.Request) {
@@ -27,7 +27,7 @@ func (execute CommandExecutor) ServeHTTP(response http.ResponseWriter, request *
 // SendCommand implements admin.Peers.
 func (c *Client) SendCommand(ctx context.Context, target store.Node, command admin.Command) (result admin.CommandResult, err error) {
 	timeout := placementCommandTimeout
-	if command.Moderation != nil || command.RefusedDeletion != nil {
+	if command.Moderation != nil || command.RefusedDeletion != nil || command.ReadQuality != nil {
 		// The room of a paused owner moves within a second, and the command has to follow it.
 		timeout = c.timeout
 	}

@@ -33,6 +33,7 @@ type Data struct {
 	MutedBy   room.MuteSource          `json:"muted_by,omitempty"`
 	Kind      protocol.ParticipantKind `json:"kind,omitempty"`
 	Detail    string                   `json:"detail,omitempty"`
+	Quality   *room.QualityReport      `json:"quality,omitempty"`
 
 	Attributes   *protocol.AttributeChange `json:"attributes,omitempty"`
 	GroupChanges []protocol.GroupChange    `json:"group_changes,omitempty"`
@@ -43,11 +44,16 @@ type Data struct {
 
 // NewMessage returns the message for a webhook of one instance of a room.
 func NewMessage(roomName string, instance int64, webhook room.Webhook) Message {
+	var quality *room.QualityReport
+	if webhook.Quality != nil {
+		quality = new(webhook.Quality.Describe())
+	}
 	return Message{Type: webhook.Type, Timestamp: webhook.Time.UTC(), Data: Data{
 		Room: roomName, RoomInstance: instance, Number: webhook.Number, Sequence: webhook.Sequence,
 		Identity: webhook.Identity, SessionID: webhook.SessionID, Name: webhook.Name,
 		Reason: webhook.Reason, Track: webhook.Track, Message: webhook.Message, MessagesExpireAt: webhook.MessagesExpireAt.UTC(),
 		MutedBy: webhook.MutedBy, Kind: webhook.Kind, Detail: webhook.Detail, Attributes: webhook.Attributes, GroupChanges: webhook.GroupChanges,
+		Quality: quality,
 	}}
 }
 
