@@ -26,13 +26,14 @@ type adminRequest struct {
 // restoredGrants do not list the room's attributes, which the tokens' grants do.
 const restoredGrants = `{"publish": ["audio", "video", "screen", "screen_audio"], "subscribe": true, "send": ["*"], "attributes": {"own": ["hand", "name"]}}`
 
-// commandRequests have a format verb for the identity.
+// commandRequests have a format verb for the identity, if they concern one.
 var commandRequests = map[history.CommandKind]adminRequest{
 	history.Mute:          {method: http.MethodPost, path: "/participants/%s/mute", body: `{"kinds": ["audio"]}`},
 	history.WithdrawGrant: {method: http.MethodPut, path: "/participants/%s/grants", body: `{"publish": ["video", "screen"], "subscribe": true}`},
 	history.RestoreGrant:  {method: http.MethodPut, path: "/participants/%s/grants", body: restoredGrants},
 	history.Remove:        {method: http.MethodDelete, path: "/participants/%s"},
 	history.Ban:           {method: http.MethodPut, path: "/bans/%s"},
+	history.AssignGroups:  {method: http.MethodPut, path: "/groups"},
 	history.Unban:         {method: http.MethodDelete, path: "/bans/%s"},
 }
 
@@ -65,14 +66,17 @@ func (r *room) callAdminAPI(ctx context.Context, node *localcluster.Node, call a
 	return response.StatusCode
 }
 
-// sendCommand tries random nodes until the reply is final. An empty key selects a new one.
-func (r *room) sendCommand(ctx context.Context, random generator, kind history.CommandKind, identity, key string) history.Command {
-	if key == "" {
-		key = fmt.Sprintf("key-%d", len(r.commands))
+// sendCommand tries random nodes until the reply is final.
+func (r *room) sendCommand(ctx context.Context, random generator, kind history.CommandKind, identity string) history.Command {
+	return r.repeatCommand(ctx, random, history.Command{Kind: kind, Identity: identity})
+}
+
+// repeatCommand is sendCommand for a command that has no result yet. An empty Key selects a new one.
+func (r *room) repeatCommand(ctx context.Context, random generator, command history.Command) history.Command {
+	if command.Key == "" {
+		command.Key = fmt.Sprintf("key-%d", len(r.commands))
 	}
-	command := history.Command{Kind: kind, Identity: identity, Key: key}
-	call := commandRequests[kind]
-	call.path, call.key = fmt.Sprintf(call.path, identity), key
+	call := buildAdminRequest(command)
 	for command.Start = r.run.readClock(); ctx.Err() == nil; sleepFor(ctx, pollInterval) {
 		var reply struct {
 			Sequence     uint64

@@ -45,7 +45,7 @@ func newLateUnban(abandonUnban func(*injection, adminRequest) (deliverRequest fu
 		ledger.callAdminAPI(i.active, i.drawAdminNode(i.random), unban, &struct{}{})
 		if deliverRequest := abandonUnban(i, unban); deliverRequest != nil {
 			i.logFault(identity)
-			ledger.sendCommand(calls, i.random, history.Ban, identity, "")
+			ledger.sendCommand(calls, i.random, history.Ban, identity)
 			deliverRequest()
 		}
 	}

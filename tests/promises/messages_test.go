@@ -14,7 +14,7 @@ var chatSettings = chat.Settings{DurablePerMinute: 30, LossyPerMinute: 60, Attri
 func (p *participant) sendMessages(active, calls context.Context) {
 	var lastCall *client.Call
 	chat.User{
-		Settings: chatSettings,
+		Settings: getChatSettings(),
 		Random:   newGenerator(p.room.name + "/" + p.identity + "/messages").Rand,
 		RunWithSession: func(action func(*client.Session)) {
 			if session := p.session.Load(); session != nil {

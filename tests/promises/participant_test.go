@@ -90,6 +90,7 @@ func (p *participant) getRTT() time.Duration {
 func (p *participant) signToken() {
 	claims := auth.Claims{Room: p.room.name, Identity: p.identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(*duration + time.Hour)}
 	claims.Attributes, claims.Grants.Attributes = chatSettings.GetTokenAttributes(), chatSettings.GetAttributeGrants()
+	claims.Grants.Groups = getChatSettings().GetGroupGrants(p.identity)
 	if p.index%3 == 2 {
 		claims.IssuedAt = claims.IssuedAt.Add(backendClockSkew)
 	}

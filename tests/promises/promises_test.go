@@ -23,6 +23,7 @@ var (
 	largestRoomSize  = flag.Int("largest-room", 6, "participants in the largest room; the nth room has an nth of them, and at least 3")
 	faultPattern     = flag.String("faults", "", "regular expression that selects the kinds of fault (default: all)")
 	hasRecorders     = flag.Bool("recorders", false, "let hidden recorders join and leave each room")
+	hasGroups        = flag.Bool("groups", false, "let the backend assign breakout groups, and participants enter them")
 	hasRelayFaults   = flag.Bool("relays", false, "add the faults of relays and of the owners behind them")
 	binaryPath       = flag.String("binary", "", "rsfu executable (default: built from this checkout)")
 	outputDirectory  = flag.String("output-directory", "", "directory that keeps the logs and the history (default: a temporary one, which is kept after a failure)")

@@ -67,7 +67,9 @@ func (r *room) moderateParticipants(active, calls context.Context) {
 	liftingKinds := map[history.CommandKind]history.CommandKind{history.Ban: history.Unban, history.WithdrawGrant: history.RestoreGrant}
 	var unlifted []history.Command
 	restrictIdentity := func(identity string) {
-		if command := r.sendCommand(calls, random, drawElement(random, kinds), identity, ""); liftingKinds[command.Kind] != "" {
+		if *hasGroups && random.IntN(3) > 0 {
+			r.assignGroups(calls, random)
+		} else if command := r.sendCommand(calls, random, drawElement(random, kinds), identity); liftingKinds[command.Kind] != "" {
 			unlifted = append(unlifted, command)
 		}
 	}
@@ -80,7 +82,7 @@ func (r *room) moderateParticipants(active, calls context.Context) {
 		case <-time.After(random.drawDuration(2, 6)):
 			switch {
 			case len(unlifted) > 0:
-				r.sendCommand(calls, random, liftingKinds[unlifted[0].Kind], unlifted[0].Identity, "")
+				r.sendCommand(calls, random, liftingKinds[unlifted[0].Kind], unlifted[0].Identity)
 				unlifted = unlifted[1:]
 			case len(r.commands) > 0 && random.IntN(3) == 0:
 				r.retryOldCommand(calls, random)
@@ -102,10 +104,10 @@ func (r *room) requestModeration(target *participant) {
 // changeBans writes continuously, so that every store fault has confirmed changes to lose.
 func (r *room) changeBans(active, calls context.Context) {
 	random := newGenerator(r.name + "/moderator")
-	r.sendCommand(calls, random, history.Ban, permanentlyBanned, "")
+	r.sendCommand(calls, random, history.Ban, permanentlyBanned)
 	for sleepFor(active, random.drawDuration(0.05, 0.2)) {
 		kind := drawElement(random, []history.CommandKind{history.Ban, history.Unban})
-		r.sendCommand(calls, random, kind, fmt.Sprintf("visitor-%d", random.IntN(ledgerIdentityCount)), "")
+		r.sendCommand(calls, random, kind, fmt.Sprintf("visitor-%d", random.IntN(ledgerIdentityCount)))
 		if random.IntN(4) == 0 {
 			r.retryOldCommand(calls, random)
 		}
@@ -114,7 +116,7 @@ func (r *room) changeBans(active, calls context.Context) {
 
 func (r *room) retryOldCommand(calls context.Context, random generator) {
 	old := drawElement(random, r.commands[max(0, len(r.commands)-maxRetryAge):])
-	r.sendCommand(calls, random, old.Kind, old.Identity, old.Key)
+	r.repeatCommand(calls, random, history.Command{Kind: old.Kind, Identity: old.Identity, Key: old.Key, Groups: old.Groups})
 }
 
 // waitForWebhooks publishes a last track and waits for its webhook. The checker reports what is missing.

@@ -117,7 +117,7 @@ func (r *run) recordHistory() (directory string) {
 	defer cancelCalls()
 	callTimer := time.AfterFunc(recoveryTimeout, cancelCalls)
 	r.visitRooms(func(room *room) { room.joinParticipants(calls) })
-	r.lateLedger.sendCommand(calls, newGenerator("late-ledger"), history.Ban, permanentlyBanned, "")
+	r.lateLedger.sendCommand(calls, newGenerator("late-ledger"), history.Ban, permanentlyBanned)
 	require.True(r.t, callTimer.Stop(), "the first joins took longer than %v", recoveryTimeout)
 
 	r.recorder.MarkPhase(history.MeasureStart)

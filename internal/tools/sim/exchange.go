@@ -62,6 +62,7 @@ func (n *node) checkConfirmedRestrictions() {
 		if !running.report.IsOwner && len(running.table.Transports) > 0 {
 			n.world.counts[map[bool]string{true: "standby checked", false: "retiring replica checked"}[running.deadline.IsZero()]]++
 		}
+		history.checkConfirmedGroups(running)
 		for _, restriction := range history.restrictions {
 			if restriction.Sequence <= history.confirmedSequence {
 				restriction.checkTable(running)

@@ -140,7 +140,9 @@ func (w *world) findModerationDivergence() error {
 		if !call.isConfirmed {
 			return fmt.Errorf("%+v is not confirmed", call.Moderation)
 		}
-		expectedCount += call.result.SessionCount
+		if !call.Action.ChangesGroups() { // Its one event changes many sessions.
+			expectedCount += call.result.SessionCount
+		}
 	}
 	if count := w.counts[moderationEventCount]; uint64(count) != expectedCount {
 		return fmt.Errorf("logs have %d moderation events, but the results report %d", count, expectedCount)

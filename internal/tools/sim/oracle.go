@@ -34,6 +34,8 @@ type roomHistory struct {
 	// owners has the incarnation that spoke under each epoch.
 	owners         map[int64]string
 	trackChangedAt map[string]time.Duration
+	// assignments start with the last confirmed one. They are empty in a room that never had groups.
+	assignments []assignment
 	// seenEpoch is the highest epoch under which a client has attached.
 	seenEpoch    int64
 	restrictions []restriction
@@ -100,6 +102,9 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	}
 	if event.Attributes != nil {
 		o.world.messages.attributes.checkCommitted(history, event)
+	}
+	if event.Type == protocol.EventGroups {
+		history.recordAssignment(event)
 	}
 	if event.Reason == protocol.CodeRoomEmpty {
 		o.checkEmptyRoom(history, event)

@@ -1,4 +1,4 @@
-// Package chat is the workload of messages and attribute changes of one simulated user. The session's trace records it for the checker.
+// Package chat is the workload of messages, attribute changes and changes of breakout groups of one simulated user. The session's trace records it for the checker.
 package chat
 
 import (
@@ -24,8 +24,8 @@ var topics = []string{"chat", "board"}
 
 // Settings describe what one user sends. The zero value sends nothing.
 type Settings struct {
-	// These are the rates of three Poisson processes.
-	DurablePerMinute, LossyPerMinute, AttributeChangesPerMinute float64
+	// These are the rates of four Poisson processes.
+	DurablePerMinute, LossyPerMinute, AttributeChangesPerMinute, GroupChangesPerMinute float64
 	// PrivateShare is the fraction of the messages that go to one participant.
 	PrivateShare float64
 	// DataBytes is the size of each message's data, or of its unique prefix if that is longer.
@@ -38,7 +38,7 @@ type User struct {
 	Random *rand.Rand
 	// RunWithSession calls action if the user has a session.
 	RunWithSession func(action func(*client.Session))
-	// WatchCall gets the call of each durable message and attribute change.
+	// WatchCall gets the call of each durable message, attribute change and change of group.
 	WatchCall func(*client.Call)
 }
 
@@ -47,7 +47,7 @@ func (u User) Run(ctx context.Context) {
 	var reads sync.WaitGroup
 	defer reads.Wait()
 	readsPerMinute := u.DurablePerMinute * readShare
-	totalRate := u.DurablePerMinute + u.LossyPerMinute + u.AttributeChangesPerMinute + readsPerMinute
+	totalRate := u.DurablePerMinute + u.LossyPerMinute + u.AttributeChangesPerMinute + u.GroupChangesPerMinute + readsPerMinute
 	for choice := 0.0; totalRate > 0; choice = u.Random.Float64() * totalRate {
 		u.RunWithSession(func(session *client.Session) {
 			switch {
@@ -58,6 +58,8 @@ func (u User) Run(ctx context.Context) {
 				u.WatchCall(session.Send(u.drawContent(session)))
 			case choice < readsPerMinute+u.DurablePerMinute+u.AttributeChangesPerMinute:
 				u.WatchCall(u.changeAttributes(session))
+			case choice >= totalRate-u.GroupChangesPerMinute:
+				u.WatchCall(u.enterGroup(session))
 			default:
 				_ = session.SendLossy(u.drawContent(session)) // A refused one is lost like any other.
 			}
@@ -75,6 +77,8 @@ func (u User) drawContent(session *client.Session) protocol.MessageContent {
 	content := protocol.MessageContent{Topic: topics[u.Random.IntN(len(topics))], Data: fmt.Sprintf("%-*s", u.DataBytes, cryptorand.Text())}
 	if participants := session.Participants(); len(participants) > 0 && u.Random.Float64() < u.PrivateShare {
 		content.To = []string{participants[u.Random.IntN(len(participants))].Identity}
+	} else {
+		content.Group = u.drawMessageGroup()
 	}
 	return content
 }

@@ -146,6 +146,9 @@ func (p *replay) checkRoomInfo(snapshot snapshot) {
 	if !maps.Equal(actual.Attributes, p.info.Attributes) {
 		p.reportViolation(checkAttributes, nil, evidence{snapshot.record}, "the room has the attributes %v, but the events give %v", actual.Attributes, p.info.Attributes)
 	}
+	if !maps.Equal(actual.Groups, p.info.Groups) {
+		p.reportViolation(checkGroups, nil, evidence{snapshot.record}, "the room has the groups %v, but the events give %v", actual.Groups, p.info.Groups)
+	}
 	if actual.IsRecording != p.info.IsRecording {
 		p.reportViolation(checkHidden, nil, evidence{snapshot.record}, "the room's recording mark is %t, but the events give %t", actual.IsRecording, p.info.IsRecording)
 	}

@@ -13,7 +13,9 @@ import (
 type byIdentity = map[string]protocol.Attributes
 
 var (
-	memberGrants = protocol.Grants{Attributes: protocol.AttributeGrants{Own: []string{"hand", "name"}, Others: []string{"hand"}, Room: []string{"slide"}}}
+	memberGrants = protocol.Grants{
+		Attributes: protocol.AttributeGrants{Own: []string{"hand", "name"}, Others: []string{"hand"}, Room: []string{"slide"}}, Groups: []string{"blue"},
+	}
 	studentRole  = protocol.Attributes{"role": "student"}
 	raiseHand    = protocol.AttributeChange{Participants: byIdentity{"alice": {"hand": "up"}}}
 	recorderJoin = protocol.Event{

@@ -74,7 +74,11 @@ func (b *builder) deliverWebhooks(editWebhooks func([]history.Webhook) []history
 	for _, event := range b.events {
 		before := state.copyParticipant(event.Identity)
 		_ = state.applyEvent(&event)
-		for _, summary := range listWebhooks(before, state.copyParticipant(event.Identity), event.Type) {
+		summaries := listWebhooks(before, state.copyParticipant(event.Identity), event.Type)
+		if event.Type == protocol.EventGroups {
+			summaries = []string{summarizeWebhook("groups.changed", before.SessionID, "")}
+		}
+		for _, summary := range summaries {
 			fields := append(strings.Split(summary, " "), "", "")
 			body := fmt.Sprintf(`{"type":%q,"data":{"number":%d,"sequence":%d,"session_id":%q,"track":{"id":%q},"muted_by":%q}}`,
 				fields[0], len(webhooks)+1, event.Sequence, fields[1], fields[2], fields[4])

@@ -72,7 +72,7 @@ func (m *member) sendPacket(track protocol.Track) {
 			node, isReachable = m.standby.node, subscriber.standby != nil
 		}
 		if isReachable && subscriber.droppedTrackID != track.ID &&
-			participant != nil && isSubscribed(participant, m.state[m.identity], track.ID) {
+			participant != nil && isSubscribed(participant, m.state[m.identity], track.ID) && m.groups.receivesMedia(subscriber.identity, m.identity) {
 			packet.Height = source.height
 			subscriber.record.RecordPacketReceived(track.ID, node.Name, packet, m.now+subscriber.queueDelay)
 		}
@@ -100,7 +100,7 @@ func (b *builder) negotiateAll() {
 
 // updateSections applies the intent of sender and reports whether it needs an offer.
 func (m *member) updateSections(sender side) bool {
-	intent, previous := m.state.listTracks(m.identity)[sender], slices.Clone(m.sections)
+	intent, previous := m.state.listTracks(m.identity, m.groups)[sender], slices.Clone(m.sections)
 	for i, existing := range m.sections {
 		if existing.sender == sender {
 			m.sections[i].isActive = slices.Contains(intent, existing.trackID)

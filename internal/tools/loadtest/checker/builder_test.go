@@ -33,6 +33,7 @@ type builder struct {
 	state    roster
 	members  []*member
 	roomInfo protocol.RoomInfo
+	groups   assignment
 	// hiddenParticipants are only in the audit.
 	hiddenParticipants []protocol.Participant
 	sources            map[string]*source

@@ -82,6 +82,8 @@ func getCommandKind(event *protocol.Event) history.CommandKind {
 		return history.RestoreGrant
 	case event.Type == protocol.EventGrantsChanged:
 		return history.WithdrawGrant
+	case event.Type == protocol.EventGroups && event.Identity == "":
+		return history.AssignGroups
 	case event.Reason == protocol.CodeSessionRemoved:
 		return history.Remove
 	case event.Reason == protocol.CodeBanned:

@@ -16,6 +16,8 @@ type eventLog struct {
 	instance int64
 	clients  []*client
 	entries  map[uint64]*logEntry
+	// assignments is set by replayLog.
+	assignments assignmentLog
 }
 
 type logEntry struct {

@@ -20,14 +20,23 @@ func isPlaceholderOf(event, message *protocol.Event) bool {
 	return message.Message != nil && reflect.DeepEqual(*event, protocol.Event{Sequence: message.Sequence, Epoch: message.Epoch, Type: protocol.EventSkipped})
 }
 
-func (c *client) isInAudience(message *protocol.Message) bool {
-	return len(message.To) == 0 || message.From == c.Identity || slices.Contains(message.To, c.Identity)
+func (c *client) isInAudience(message *protocol.Message, groups assignment) bool {
+	if message.From == c.Identity || slices.Contains(message.To, c.Identity) {
+		return true
+	}
+	return len(message.To) == 0 && (message.Group == "" || groups.receivesGroup(c.Identity, message.Group))
+}
+
+// hasSameContent ignores the group, which depends on the room's state.
+func hasSameContent(sent, received protocol.MessageContent) bool {
+	sent.Group = received.Group
+	return reflect.DeepEqual(sent, received)
 }
 
 // matchesMessage reports whether event carries the content of q unchanged, under its true sender and sequence.
 func (q *request) matchesMessage(event *protocol.Event) bool {
 	message := event.Message
-	return event.Type == protocol.EventMessage && message != nil && reflect.DeepEqual(q.Message, &message.MessageContent) &&
+	return event.Type == protocol.EventMessage && message != nil && hasSameContent(*q.Message, message.MessageContent) &&
 		message.From == event.Identity && message.Sequence == event.Sequence
 }
 
@@ -43,6 +52,7 @@ func (p *replay) applyMessageEntry(entry *logEntry) {
 	}
 	entry.client = p.findClient(p.state[entry.Identity])
 	p.linkRequest(entry)
+	p.checkMessageGroup(entry)
 }
 
 // checkReceivedMessages checks everything on c's connections, whether or not its SDK has accepted it.
@@ -55,34 +65,42 @@ func (r *room) checkReceivedMessages(c *client) {
 		}
 		lossy.checkRecord(record)
 		if page := record.Received.History; page != nil {
-			r.checkAudience(c, record, page.Messages...)
+			// The owner reads a page for the group that the client is in at some time between the query and the reply.
+			candidates := c.log.assignments.listBetween(c.getAppliedSequence(getTime(c.historyQueries[page.ID])), lossy.sequenceByGeneration[record.Generation])
+			r.checkAudience(c, record, candidates, page.Messages...)
 			if pages[page.ID] = append(pages[page.ID], page.Messages...); !page.Partial && page.Error == nil {
-				r.checkPage(c, record, pages[page.ID])
+				r.checkPage(c, record, candidates, pages[page.ID])
 			}
 		}
 	}
 }
 
-func (r *room) checkAudience(c *client, record *history.Record, messages ...*protocol.Message) {
+// checkAudience requires that c is in the audience of each message under one of candidates.
+func (r *room) checkAudience(c *client, record *history.Record, candidates []assignment, messages ...*protocol.Message) {
 	for _, message := range messages {
 		r.countCase(checkMessages)
-		if !c.isInAudience(message) {
+		switch {
+		case slices.ContainsFunc(candidates, func(groups assignment) bool { return c.isInAudience(message, groups) }):
+		case message.To != nil:
 			r.reportViolation(checkMessages, c, evidence{record}, "it was sent a private message from %q to %q", message.From, message.To)
+		default:
+			r.reportViolation(checkMessages, c, evidence{record}, "it was sent a message from %q for the group %s, which it is not in", message.From, message.Group)
 		}
 	}
 }
 
 func (r *room) checkEventAudience(c *client, record *history.Record, event protocol.Event) {
+	groups := c.log.assignments.getAt(event.Sequence)
 	if event.Message != nil {
-		r.checkAudience(c, record, event.Message)
-	} else if entry := c.log.entries[event.Sequence]; event.Type == protocol.EventSkipped && entry.Message != nil && c.isInAudience(entry.Message) {
+		r.checkAudience(c, record, []assignment{groups}, event.Message)
+	} else if entry := c.log.entries[event.Sequence]; event.Type == protocol.EventSkipped && entry.Message != nil && c.isInAudience(entry.Message, groups) {
 		r.reportViolation(checkMessages, c, evidence{entry.seen, record}, "it was sent a placeholder for message %d, although it is in the audience", event.Sequence)
 	}
 }
 
 // checkPage requires exactly the selected messages of the log, up to the page's end. The last page reaches at least
 // the last event that c had applied when it asked.
-func (r *room) checkPage(c *client, record *history.Record, messages []*protocol.Message) {
+func (r *room) checkPage(c *client, record *history.Record, candidates []assignment, messages []*protocol.Message) {
 	page := record.Received.History
 	sent := c.historyQueries[page.ID]
 	if sent == nil {
@@ -99,20 +117,28 @@ func (r *room) checkPage(c *client, record *history.Record, messages []*protocol
 		bySequence[message.Sequence], end = message, max(end, message.Sequence)
 	}
 	var expected []*protocol.Message
+	for _, groups := range candidates {
+		if expected = c.listExpectedMessages(*query, end, groups, bySequence); reflect.DeepEqual(expected, messages) {
+			return
+		}
+	}
+	r.reportViolation(checkMessages, c, evidence{sent, record}, "its page of the history has the messages %v, expected %v and their events' content",
+		listSequences(messages), listSequences(expected))
+}
+
+// listExpectedMessages returns the messages up to end that query selects for c. bySequence has those that c was sent.
+func (c *client) listExpectedMessages(query protocol.HistoryQuery, end uint64, groups assignment, bySequence map[uint64]*protocol.Message) (expected []*protocol.Message) {
 	for sequence := query.After + 1; sequence <= end && (query.Before == 0 || sequence < query.Before); sequence++ {
 		// Only the page shows a message that nobody in its audience has received as an event.
 		message := bySequence[sequence]
 		if entry := c.log.entries[sequence]; entry != nil && entry.Type != protocol.EventSkipped {
 			message = entry.Message
 		}
-		if message != nil && (c.isInAudience(message) || bySequence[sequence] != nil) && (query.Topic == "" || query.Topic == message.Topic) {
+		if message != nil && (c.isInAudience(message, groups) || bySequence[sequence] != nil) && (query.Topic == "" || query.Topic == message.Topic) {
 			expected = append(expected, message)
 		}
 	}
-	if !reflect.DeepEqual(expected, messages) {
-		r.reportViolation(checkMessages, c, evidence{sent, record}, "its page of the history has the messages %v, expected %v and their events' content",
-			listSequences(messages), listSequences(expected))
-	}
+	return expected
 }
 
 func listSequences(messages []*protocol.Message) (sequences []uint64) {
@@ -128,18 +154,26 @@ type lossyReceiver struct {
 	client *client
 	// received is keyed by data.
 	received map[string]*history.Record
-	// sequenceByGeneration has the last event on each connection.
+	// sequenceByGeneration has the last event or welcome on each connection.
 	sequenceByGeneration map[uint64]uint64
 }
 
 func (l *lossyReceiver) checkRecord(record *history.Record) {
+	if welcome := record.Received.Welcome; welcome != nil {
+		l.sequenceByGeneration[record.Generation] = welcome.Sequence
+	}
 	if events := record.Received.Events; len(events) > 0 {
 		l.sequenceByGeneration[record.Generation] = events[len(events)-1].Sequence
 	}
-	l.checkAudience(l.client, record, record.Received.Lossy...)
+	if len(record.Received.Lossy) == 0 {
+		return
+	}
+	// An owner relays a lossy message before the events of its next commit.
+	groups := l.client.log.assignments.getAt(l.sequenceByGeneration[record.Generation])
+	l.checkAudience(l.client, record, []assignment{groups}, record.Received.Lossy...)
 	for _, message := range record.Received.Lossy {
 		sent := l.lossyMessages[message.Data]
-		if sent == nil || !reflect.DeepEqual(*message, protocol.Message{From: l.clients[sent.Client-1].Identity, MessageContent: *sent.Sent.Lossy}) {
+		if sent == nil || !reflect.DeepEqual(*message, protocol.Message{From: l.clients[sent.Client-1].Identity, MessageContent: groups.addressMessage(message.From, *sent.Sent.Lossy)}) {
 			l.reportViolation(checkMessages, l.client, evidence{sent, record}, "it was sent a lossy message that %q has not sent", message.From)
 			continue
 		}

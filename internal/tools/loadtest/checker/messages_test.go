@@ -12,15 +12,26 @@ import (
 )
 
 func (m *member) redactEvent(event protocol.Event) protocol.Event {
-	if message := event.Message; message != nil && m.hasInvertedAudience == (message.To == nil || slices.Contains(append(message.To, message.From), m.identity)) {
+	message := event.Message
+	if message == nil {
+		return event
+	}
+	isForGroup := message.To == nil && (message.Group == "" || message.Group == m.groups.getGroup(m.identity))
+	if m.hasInvertedAudience == (isForGroup || slices.Contains(append(message.To, message.From), m.identity)) {
 		return protocol.Event{Sequence: event.Sequence, Epoch: event.Epoch, Type: protocol.EventSkipped}
 	}
 	return event
 }
 
 func (m *member) requestSend(to ...string) protocol.Request {
+	return m.requestContent(protocol.MessageContent{To: to})
+}
+
+// requestContent sets the topic and the data of content.
+func (m *member) requestContent(content protocol.MessageContent) protocol.Request {
 	m.requestID++
-	request := protocol.Request{ID: m.requestID, Action: protocol.ActionSend, Message: &protocol.MessageContent{Topic: "chat", Data: fmt.Sprint(m.now), To: to}}
+	content.Topic, content.Data = "chat", fmt.Sprint(m.now)
+	request := protocol.Request{ID: m.requestID, Action: protocol.ActionSend, Message: &content}
 	m.record.RecordRequested(request)
 	m.send(protocol.ClientMessage{Request: &request})
 	return request

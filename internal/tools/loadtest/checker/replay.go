@@ -56,6 +56,7 @@ func (r *room) replayLog(log *eventLog) {
 		for _, snapshot := range snapshots[current.sequence] {
 			if !p.exact {
 				p.state, p.info, p.exact = newRoster(snapshot.participants), *cmp.Or(snapshot.info, &p.info), true
+				p.setAssignment(current.sequence, p.getAssignment())
 				p.updateAllTracks(current)
 			}
 			r.checkSnapshot(snapshot, p.state)
@@ -63,7 +64,7 @@ func (r *room) replayLog(log *eventLog) {
 		}
 		for _, view := range views {
 			if p.exact {
-				view.compareState(current.sequence, p.state)
+				view.compareState(current.sequence, p.state, p.getAssignment())
 			}
 		}
 	}
@@ -104,6 +105,8 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 		p.checkRecordingAnnounced(entry)
 	case entry.Type == protocol.EventAttributes && entry.Attributes != nil:
 		p.applyAttributeEntry(entry)
+	case entry.Type == protocol.EventGroups:
+		p.applyGroupEntry(entry, current)
 	case entry.Type == protocol.EventRecording:
 		p.countCase(checkHidden)
 		p.info.IsRecording = entry.IsRecording
@@ -203,7 +206,8 @@ func (p *replay) updateTrack(trackID string, current commit) {
 	}
 	for _, c := range p.log.clients {
 		subscriber := p.state[c.Identity]
-		if published != nil && !published.Muted && p.findClient(subscriber) == c && isSubscribed(subscriber, publisher, trackID) {
+		if published != nil && !published.Muted && p.findClient(subscriber) == c && isSubscribed(subscriber, publisher, trackID) &&
+			p.getAssignment().receivesMedia(c.Identity, publisher.Identity) {
 			c.getStream(trackID).startSubscription(current)
 		} else if stream := c.streams[trackID]; stream != nil {
 			stream.endSubscription(current)

@@ -18,6 +18,7 @@ var eventTypesByAction = map[protocol.Action]protocol.EventType{
 	protocol.ActionSubscribe:     protocol.EventSubscribed,
 	protocol.ActionUnsubscribe:   protocol.EventUnsubscribed,
 	protocol.ActionSetAttributes: protocol.EventAttributes,
+	protocol.ActionEnterGroup:    protocol.EventGroups,
 	protocol.ActionLeave:         protocol.EventLeft,
 }
 

@@ -5,7 +5,7 @@ package checker
 import "time"
 
 // CheckCount is the number of checks. They are numbered from 1.
-const CheckCount = 26
+const CheckCount = 27
 
 // Result is the verdict on one history.
 type Result struct {
@@ -132,7 +132,7 @@ type PromiseResult struct {
 func (r *Result) SummarizePromises() []PromiseResult {
 	promises := []PromiseResult{
 		{Promise: "A session resumes within 30 s with nothing dropped or duplicated", Checks: []int{1, 2, 3, 4, 5, 6, 7, 8, 20}},
-		{Promise: "Acknowledged changes survive a crash and everyone sees one order", Checks: []int{9, 10, 11, 12, 21, 23, 24, 25, 26}},
+		{Promise: "Acknowledged changes survive a crash and everyone sees one order", Checks: []int{9, 10, 11, 12, 21, 23, 24, 25, 26, 27}},
 		{Promise: "One owner at a time: a stale owner's writes are refused", Checks: []int{13, 14}},
 		{Promise: "Every collision settles within 5 s and no offer is lost", Checks: []int{15, 16, 17}},
 		{Promise: "Joins and changes are never half-applied", Checks: []int{18, 19, 22}},

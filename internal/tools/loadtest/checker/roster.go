@@ -157,7 +157,7 @@ func isSubscribed(subscriber, publisher *protocol.Participant, trackID string) b
 }
 
 // listTracks returns the sorted ids of the tracks that each side of identity's transport should send.
-func (r roster) listTracks(identity string) (tracks [sideCount][]string) {
+func (r roster) listTracks(identity string, groups assignment) (tracks [sideCount][]string) {
 	subscriber := r[identity]
 	if subscriber == nil {
 		return tracks
@@ -166,7 +166,7 @@ func (r roster) listTracks(identity string) (tracks [sideCount][]string) {
 		for _, track := range publisher.Tracks {
 			if publisher == subscriber {
 				tracks[clientSide] = append(tracks[clientSide], track.ID)
-			} else if isSubscribed(subscriber, publisher, track.ID) {
+			} else if isSubscribed(subscriber, publisher, track.ID) && groups.receivesMedia(identity, publisher.Identity) {
 				tracks[serverSide] = append(tracks[serverSide], track.ID)
 			}
 		}

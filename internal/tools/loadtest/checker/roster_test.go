@@ -39,9 +39,9 @@ func TestRosterAppliesEvents(t *testing.T) {
 		"automatic": {Identity: "automatic", AutoSubscribe: true, Exceptions: []string{"camera"}},
 		"manual":    {Identity: "manual", Exceptions: []string{"camera"}},
 	}, state)
-	assert.Equal(t, [sideCount][]string{{"camera", "voice"}, nil}, state.listTracks("tutor"))
-	assert.Equal(t, [sideCount][]string{nil, {"voice"}}, state.listTracks("automatic"))
-	assert.Equal(t, [sideCount][]string{nil, {"camera"}}, state.listTracks("manual"))
+	assert.Equal(t, [sideCount][]string{{"camera", "voice"}, nil}, state.listTracks("tutor", nil))
+	assert.Equal(t, [sideCount][]string{nil, {"voice"}}, state.listTracks("automatic", nil))
+	assert.Equal(t, [sideCount][]string{nil, {"camera"}}, state.listTracks("manual", nil))
 
 	require.NoError(t, state.applyEvent(&protocol.Event{Type: protocol.EventLeft, Identity: "tutor"}))
 	assert.NotContains(t, state, "tutor")

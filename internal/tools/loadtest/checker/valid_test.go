@@ -20,6 +20,8 @@ func TestEveryCheckExaminesACase(t *testing.T) {
 	b.alice.saveMessage()
 	b.alice.saveAttributes(raiseHand, raiseHand)
 	b.startRecording()
+	b.alice.enterGroup("blue")
+	b.bob.enterGroup("blue")
 	b.readRoom(nil)
 	b.killOwner()
 	b.resumeAll()

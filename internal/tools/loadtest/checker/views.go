@@ -79,7 +79,7 @@ type quietView struct {
 	record      *history.Record
 	first, last uint64
 	// describeMismatch returns "" if the view agrees with the state.
-	describeMismatch func(roster) string
+	describeMismatch func(roster, assignment) string
 
 	matched  bool
 	mismatch string
@@ -106,7 +106,9 @@ func (r *room) listQuietViews(log *eventLog) []*quietView {
 			first, since = c.getAppliedSequence(r.quiet.start), r.quiet.start
 		}
 		descriptions := c.signaling.descriptions.listInEffect(interval{since, c.end})
-		describeTracks := func(state roster) string { return r.describeTrackMismatch(c, descriptions, state) }
+		describeTracks := func(state roster, groups assignment) string {
+			return r.describeTrackMismatch(c, descriptions, state, groups)
+		}
 		views = append(views,
 			&quietView{client: c, record: c.roster, first: first, last: last, describeMismatch: c.describeRosterMismatch},
 			&quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: describeTracks})
@@ -118,17 +120,17 @@ func (r *room) listQuietViews(log *eventLog) []*quietView {
 }
 
 func (r *room) newStandbyView(c *client, descriptions []description, first, last uint64) *quietView {
-	return &quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: func(state roster) string {
-		if mismatch := r.describeTrackMismatch(c, descriptions, state); mismatch != "" {
+	return &quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: func(state roster, groups assignment) string {
+		if mismatch := r.describeTrackMismatch(c, descriptions, state, groups); mismatch != "" {
 			return "standby link's " + mismatch
 		}
 		return ""
 	}}
 }
 
-func (v *quietView) compareState(sequence uint64, state roster) {
+func (v *quietView) compareState(sequence uint64, state roster, groups assignment) {
 	if !v.matched && v.first <= sequence && sequence <= v.last {
-		mismatch := v.describeMismatch(state)
+		mismatch := v.describeMismatch(state, groups)
 		if v.matched = mismatch == ""; v.matched || v.mismatch == "" {
 			v.mismatch = mismatch
 		}
@@ -142,7 +144,7 @@ func (r *room) checkQuietView(view *quietView) {
 	}
 }
 
-func (c *client) describeRosterMismatch(expected roster) string {
+func (c *client) describeRosterMismatch(expected roster, _ assignment) string {
 	actual := newRoster(c.roster.Roster)
 	if identity, found := expected.findDifference(actual); found {
 		return describeDifference(identity, actual, expected)
@@ -151,8 +153,8 @@ func (c *client) describeRosterMismatch(expected roster) string {
 }
 
 // describeTrackMismatch returns "" if one of descriptions has exactly the tracks that c should have in state.
-func (r *room) describeTrackMismatch(c *client, descriptions []description, state roster) string {
-	expected := state.listTracks(c.Identity)
+func (r *room) describeTrackMismatch(c *client, descriptions []description, state roster, groups assignment) string {
+	expected := state.listTracks(c.Identity, groups)
 	if state.isLargeFor(c.Identity) {
 		return r.describeSelectedMismatch(c, descriptions, state, expected)
 	}

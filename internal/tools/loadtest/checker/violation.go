@@ -47,6 +47,7 @@ const (
 	checkMessages
 	checkAttributes
 	checkHidden
+	checkGroups
 )
 
 var checkTitles = [...]string{
@@ -76,6 +77,7 @@ var checkTitles = [...]string{
 	checkMessages:        "Messages reach exactly their audience",
 	checkAttributes:      "Attributes follow their tokens, requests and grants",
 	checkHidden:          "Recorders are hidden, and announced",
+	checkGroups:          "Breakout groups follow their requests and grants",
 }
 
 // evidence lists the records that show a violation. Nil elements are ignored.

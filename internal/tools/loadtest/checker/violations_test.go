@@ -278,7 +278,7 @@ var singleCheckHistories = []invalidHistory{
 
 func TestEachCheckFailsByItself(t *testing.T) {
 	covered := map[int]bool{}
-	for _, h := range slices.Concat(singleCheckHistories, backendHistories, causeHistories, localHistories, messageHistories, attributeHistories) {
+	for _, h := range slices.Concat(singleCheckHistories, backendHistories, causeHistories, localHistories, messageHistories, attributeHistories, breakoutHistories) {
 		require.Len(t, h.checks, 1)
 		covered[h.checks[0]] = true
 		t.Run(fmt.Sprint(h.checks[0], " ", h.detail), h.runTest)

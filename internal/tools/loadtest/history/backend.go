@@ -13,15 +13,18 @@ const (
 	Remove        CommandKind = "remove"
 	Ban           CommandKind = "ban"
 	Unban         CommandKind = "unban"
+	// AssignGroups replaces the breakout groups, and has no identity.
+	AssignGroups CommandKind = "assign_groups"
 )
 
 // Command is a moderation request, from its first attempt at Start to its final reply at the time of its record.
 // The commands of a room do not overlap. One that has the Key of an earlier Command is a late retry.
 type Command struct {
-	Start    Time        `json:"start"`
-	Kind     CommandKind `json:"kind"`
-	Identity string      `json:"identity"`
-	Key      string      `json:"key"`
+	Start    Time            `json:"start"`
+	Kind     CommandKind     `json:"kind"`
+	Identity string          `json:"identity"`
+	Key      string          `json:"key"`
+	Groups   protocol.Groups `json:"groups,omitempty"`
 	// Status is the reply's HTTP status, or 0 if no final reply arrived.
 	Status       int    `json:"status"`
 	Sequence     uint64 `json:"sequence,omitempty"`

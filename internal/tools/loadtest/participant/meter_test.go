@@ -33,14 +33,14 @@ func TestRosterSettlesWhenUnmutedSubscriptionsDeliverNewPackets(t *testing.T) {
 		{Identity: "self", Presence: protocol.PresenceConnected, Tracks: []protocol.Track{{ID: "own"}}, AutoSubscribe: true, Exceptions: []string{"declined"}},
 		{Identity: "other", Presence: protocol.PresenceReconnecting, Tracks: []protocol.Track{{ID: "declined"}, {ID: "muted", Muted: true}, {ID: "live"}}},
 	}
-	require.ErrorContains(t, p.checkRoster(roster, nil, 100), "sees other as reconnecting")
+	require.ErrorContains(t, p.checkRoster(roster, nil, nil, 100), "sees other as reconnecting")
 	roster[1].Presence = protocol.PresenceConnected
 	p.Meter.recordPacket("live", 99, 105)
-	require.ErrorContains(t, p.checkRoster(roster, nil, 100), "track live of other")
+	require.ErrorContains(t, p.checkRoster(roster, nil, nil, 100), "track live of other")
 	p.Meter.recordPacket("live", 101, 107)
-	require.NoError(t, p.checkRoster(roster, nil, 100))
+	require.NoError(t, p.checkRoster(roster, nil, nil, 100))
 
-	require.ErrorContains(t, p.checkRoster(roster, []string{"live"}, 100), "track live of other is paused")
+	require.ErrorContains(t, p.checkRoster(roster, nil, []string{"live"}, 100), "track live of other is paused")
 	p.Plan.Network.DownKbps = 100
-	assert.NoError(t, p.checkRoster(roster, []string{"live"}, 200))
+	assert.NoError(t, p.checkRoster(roster, nil, []string{"live"}, 200))
 }

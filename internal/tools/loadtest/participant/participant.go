@@ -150,6 +150,7 @@ func (p *Participant) signToken() (string, error) {
 		ExpiresAt: time.Now().Add(p.environment.TokenLifetime), Region: p.Plan.Group.Region,
 	}
 	claims.Attributes, claims.Grants.Attributes = p.getChatSettings().GetTokenAttributes(), p.getChatSettings().GetAttributeGrants()
+	claims.Grants.Groups = p.getChatSettings().GetGroupGrants(p.Plan.Identity)
 	if index := p.Plan.Group.Node; index != scenario.AnyNode {
 		claims.Node = p.environment.NodeNames[index]
 	}

@@ -88,11 +88,11 @@ func (p *Participant) CheckSettled(since history.Time) error {
 	case status.isNegotiating || time.Since(status.updatedAt) < minIdleTime+p.Plan.GetMaxRTT():
 		return fmt.Errorf("signaling is active at sequence %d", status.sequence)
 	default:
-		return p.checkRoster(session.Participants(), status.pausedTrackIDs, since)
+		return p.checkRoster(session.Participants(), session.Room().Groups, status.pausedTrackIDs, since)
 	}
 }
 
-func (p *Participant) checkRoster(roster []protocol.Participant, pausedTrackIDs []string, since history.Time) error {
+func (p *Participant) checkRoster(roster []protocol.Participant, groups protocol.Groups, pausedTrackIDs []string, since history.Time) error {
 	selfIndex := slices.IndexFunc(roster, func(member protocol.Participant) bool { return member.Identity == p.Plan.Identity })
 	if selfIndex < 0 {
 		return errors.New("it is missing from its own roster")
@@ -105,7 +105,7 @@ func (p *Participant) checkRoster(roster []protocol.Participant, pausedTrackIDs 
 		for _, track := range member.Tracks {
 			isSubscribed := index != selfIndex && self.AutoSubscribe != slices.Contains(self.Exceptions, track.ID)
 			switch isPaused := slices.Contains(pausedTrackIDs, track.ID); {
-			case !isSubscribed || track.Muted:
+			case !isSubscribed || track.Muted || !groups.Reaches(member.Identity, self.Identity):
 			case isPaused && !p.Plan.Network.IsLossy() && !p.Plan.Group.ExceedsNode && len(roster) <= protocol.MaxSmallRoomSize:
 				return fmt.Errorf("%s track %s of %s is paused", track.Kind, track.ID, member.Identity)
 			case !isPaused && !p.Meter.hasPacketSentAfter(track.ID, since):

@@ -10,9 +10,9 @@ const (
 
 // Messages describe what each participant of a group sends. It has the fields of chat.Settings.
 type Messages struct {
-	DurablePerMinute, LossyPerMinute, AttributeChangesPerMinute float64
-	PrivateShare                                                float64
-	DataBytes                                                   int
+	DurablePerMinute, LossyPerMinute, AttributeChangesPerMinute, GroupChangesPerMinute float64
+	PrivateShare                                                                       float64
+	DataBytes                                                                          int
 }
 
 func (m *Messages) parse(v value) {
@@ -21,6 +21,7 @@ func (m *Messages) parse(v value) {
 		optional("durable_per_minute", func(v value) { m.DurablePerMinute = v.parseNumber(0, maxMessagesPerMinute) }),
 		optional("lossy_per_minute", func(v value) { m.LossyPerMinute = v.parseNumber(0, maxMessagesPerMinute) }),
 		optional("attribute_changes_per_minute", func(v value) { m.AttributeChangesPerMinute = v.parseNumber(0, maxMessagesPerMinute) }),
+		optional("group_changes_per_minute", func(v value) { m.GroupChangesPerMinute = v.parseNumber(0, maxMessagesPerMinute) }),
 		optional("private", func(v value) { m.PrivateShare = v.parseFraction() }),
 		optional("bytes", func(v value) { m.DataBytes = v.parseInteger(1, maxMessageBytes) }),
 	)
