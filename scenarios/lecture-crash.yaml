@@ -1,5 +1,5 @@
-# A lecture of 250 with the run's observer. All have microphones, and about one student a second unmutes for 3 s.
-# They join within 10 s, and their node is then killed.
+# 249 people with microphones, and the run's observer, join one room within 10 s. Three speak, and about one a second unmutes
+# for 3 s. Their node is then killed. Needs 8 cores.
 name: lecture-crash
 duration: 30s
 cluster: {nodes: 3, store_members: 3}

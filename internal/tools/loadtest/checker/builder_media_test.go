@@ -71,7 +71,7 @@ func (m *member) sendPacket(track protocol.Track) {
 		if m.standby != nil && m.standby.isActive {
 			node, isReachable = m.standby.node, subscriber.standby != nil
 		}
-		if isReachable && subscriber.droppedTrackID != track.ID &&
+		if isReachable && subscriber.droppedTrackID != track.ID && !subscriber.selection.Excludes(track) &&
 			participant != nil && isSubscribed(participant, m.state[m.identity], track.ID) && m.groups.receivesMedia(subscriber.identity, m.identity) {
 			packet.Height = source.height
 			subscriber.record.RecordPacketReceived(track.ID, node.Name, packet, m.now+subscriber.queueDelay)
@@ -101,6 +101,10 @@ func (b *builder) negotiateAll() {
 // updateSections applies the intent of sender and reports whether it needs an offer.
 func (m *member) updateSections(sender side) bool {
 	intent, previous := m.state.listTracks(m.identity, m.groups)[sender], slices.Clone(m.sections)
+	intent = slices.DeleteFunc(intent, func(trackID string) bool {
+		_, track := m.state.findTrack(trackID)
+		return sender == serverSide && m.selection.Excludes(*track)
+	})
 	for i, existing := range m.sections {
 		if existing.sender == sender {
 			m.sections[i].isActive = slices.Contains(intent, existing.trackID)

@@ -55,6 +55,8 @@ type member struct {
 	hasInvertedAudience bool
 	// droppedTrackID names a track whose packets do not reach this client.
 	droppedTrackID string
+	// selection limits the tracks that this client negotiates and receives.
+	selection protocol.Selection
 	// queueDelay is added to the arrival times of its packets.
 	queueDelay time.Duration
 	sections   []section

@@ -93,7 +93,11 @@ func (r *room) isGapUnexplained(s *stream, missing gap) bool {
 	}
 	var due intervalSet
 	for _, subscription := range s.subscriptions {
-		settled := interval{subscription.start.seen + settleTimeout, subscription.active.end - observationMargin}
+		start := subscription.start.seen + settleTimeout
+		if s.excluded.overlaps(interval{subscription.start.seen, subscription.active.start}) {
+			start = max(start, subscription.active.start+observationMargin)
+		}
+		settled := interval{start, subscription.active.end - observationMargin}
 		due = append(due, settled.intersect(missing.sent).subtract(s.subscriber.explainedOutages, publisher.explainedOutages, r.moves, s.pauses.expand(observationMargin), s.declined.expand(observationMargin))...)
 	}
 	if due = due.intersect(s.track.sending...); s.track.isVideo {
