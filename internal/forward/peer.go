@@ -166,6 +166,7 @@ func (p *peer) changeAddress(address clientAddress, silence time.Duration) {
 	if p.isActive {
 		p.startAnnouncement()
 		p.requestUplinkKeyframes()
+		p.limitNewLink(max(silence, p.path.GetSilenceBeforeMove()))
 		p.resumeDownlinks(silence + p.session.RoundTripTime)
 	}
 }

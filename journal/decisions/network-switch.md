@@ -42,6 +42,20 @@ Nothing is known about the new path until a round trip after the node has starte
 We guessed that pacing would make a large replay safe. It does not, because a rate that beats a keyframe also overflows a slow link. The previous path's rate meets the target for p50,
 but a switch from Wi-Fi to a weak cellular link is the case that matters most. The load tool's keyframes are five frames large, so only its short gaps are replayed.
 
+## A browser's first limit
+
+In `npm run benchmark:lessons -- class-switch`, a student in a class of 25 moves from 20 to 1.5 Mbit/s without an `online` event. The node sent 4.7 Mbit/s and 25 keyframes into a queue of 150 ms, and found the limit only after it had lost the tutor's keyframe and the screen's.
+The runs shared six cores of a busy machine.
+
+| The new link starts | Runs | Audio lost in 20 s | Tutor's gap | Screen's gap | All cameras after the return to 20 Mbit/s |
+| --- | --- | --- | --- | --- | --- |
+| Unlimited | 1 | 2.2% | 1.6 s | 4.7 s | 1.4 s |
+| At 1.2 Mbit/s, probed after 2 s | 2 | 0% | 1.0 s | 1.6 to 1.7 s | 4.3 to 4.6 s |
+| **The same only above 2.4 Mbit/s of video, probed after 700 ms** | 1 | 0.2% | 1.2 s | 1.4 s | 1.3 s |
+
+The return is fast in the last row because the videos were then at their lowest levels, and below the threshold. A class that moves between two fast links pays for the limit: most of its cameras pause until the probes end it.
+The tutor's gap is 0.7 to 1.0 s even on the fast link, of which 500 ms are the silence after which the SDK dials. The Go SDK keeps the unlimited start, because it notices a switch at once and its keyframes have parity.
+
 ## The publisher's keyframe
 
 | Change | Gain |
@@ -79,4 +93,4 @@ The cost is that a node keeps each session's secret in memory, until 30 s after 
 
 ## Not measured
 
-The kernel's network stack, with TLS and DNS, and any browser.
+The kernel's network stack, with TLS and DNS.
