@@ -113,7 +113,9 @@ type Agent struct {
 	planner   *planner.Planner
 	moves     map[string]*move // by the name of a running room
 	handovers handoverBatch
-	drain     drainState
+	// drain is nil unless isDraining. isExiting cannot be undone.
+	drain                 *planner.Drain
+	isDraining, isExiting bool
 
 	effects []Effect
 }
@@ -173,7 +175,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 // IsReady reports whether the node can serve clients.
 func (a *Agent) IsReady() bool {
 	_, registered := a.directory.nodes[a.self.Incarnation]
-	return registered && !a.drain.active && !a.degraded
+	return registered && !a.isDraining && !a.degraded
 }
 
 // Status is a snapshot of an Agent, for operators.
@@ -194,7 +196,7 @@ type Status struct {
 // Status returns the agent's current state.
 func (a *Agent) Status() Status {
 	return Status{
-		Ready: a.IsReady(), Draining: a.drain.active, Overloaded: a.overloaded, Stalling: a.isStalling(),
+		Ready: a.IsReady(), Draining: a.isDraining, Overloaded: a.overloaded, Stalling: a.isStalling(),
 		Rooms: int64(len(a.running) + a.countForwardingRetirees()), Participants: int64(a.participantCount), Load: a.load, Capacity: a.meter.GetCapacity(),
 		DisplacedRooms: a.regions.displacedRoomCount,
 	}

@@ -156,7 +156,7 @@ func (a *Agent) handleSetDraining(command SetDraining) error {
 	if err := a.admitCommand(&a.drainCommands.attempts, 0, commandAttempt{revision: command.Revision}); err != nil {
 		return err
 	}
-	if command.FirstRevision < a.drainCommands.firstRevision && command.Draining != a.drain.active {
+	if command.FirstRevision < a.drainCommands.firstRevision && command.Draining != a.isDraining {
 		return ErrSupersededRequest
 	}
 	a.drainCommands.firstRevision = max(a.drainCommands.firstRevision, command.FirstRevision)
@@ -165,7 +165,7 @@ func (a *Agent) handleSetDraining(command SetDraining) error {
 	} else {
 		a.handleUndrain()
 	}
-	if a.writtenRecord.Draining != command.Draining || a.drain.active != command.Draining {
+	if a.writtenRecord.Draining != command.Draining || a.isDraining != command.Draining {
 		return fmt.Errorf("node %q has not updated its record", a.self.Name)
 	}
 	return nil

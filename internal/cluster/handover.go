@@ -37,8 +37,8 @@ func (a *Agent) handleRoomHandover(input RoomHandover) {
 	switch {
 	case !input.Handover.IsPrepared || a.uptime < running.claimDeadline:
 	case move == nil || *target != move.target:
-	case a.drain.active && a.rejectDrainTarget(running, move, input.Handover.UnlinkedCount):
-	case a.drain.active && a.tryStartDrainClaim(running, move), !a.drain.active && a.uptime < move.deadline:
+	case a.isDraining && a.drain.TryStartClaim(a.uptime, a.describeDrainRoom(running), input.Handover.UnlinkedCount, a.describeTargets()),
+		!a.isDraining && a.uptime < move.deadline:
 		a.emit(SendToRoom{Room: running.id.Name, Input: replica.HoldNewStreams{}})
 		a.requestClaim(running, move.target, move.reason, input.Handover.LinkLimits)
 	}

@@ -102,7 +102,7 @@ func (a *Agent) routeHello(name string, held *heldHello, needs *routeNeeds) (don
 	case entry.Owner.URL != a.self.URL && !slices.Contains(held.Hello.Suspects, entry.Owner.Incarnation):
 		a.replyToHello(held, buildRedirect(entry.Ownership))
 	case !a.canClaim(entry):
-		if !a.drain.exiting && a.addWaitingSession(entry.Ownership, held.waitingClient).mayAnswer(a.uptime) {
+		if !a.isExiting && a.addWaitingSession(entry.Ownership, held.waitingClient).mayAnswer(a.uptime) {
 			return a.tunnelIfUnheard(entry.Owner, held)
 		}
 		a.refuseHello(held, &protocol.Error{Code: protocol.CodeRetry, Message: "node is draining", RetryAfterMilliseconds: drainRetryDelay.Milliseconds()})

@@ -110,13 +110,13 @@ func (a *Agent) predictRoomLoad(name string) int64 {
 
 func (a *Agent) buildRecord() store.NodeRecord {
 	record := store.NodeRecord{
-		Node: a.self, Version: a.config.Version, Draining: a.drain.active,
+		Node: a.self, Version: a.config.Version, Draining: a.isDraining,
 		Load: a.load + a.pendingLoad, Capacity: a.meter.GetCapacity(), Overloaded: a.overloaded, Stalling: a.isStalling(),
 		ConfiguredCapacity: a.config.Capacity, LinkLimited: a.meter.IsLinkLimited(), Host: a.config.Host, Zone: a.config.Zone, Region: a.config.Region,
 		Quorum: a.directory.quorum, WaitingSessions: a.reports.encoded, ReadsReports: true, MediaAddresses: a.relays.ownAddresses,
 		KnownSweepRevision: a.directory.sweepRevision, PeerSocket: a.config.PeerSocket, HasFormerNodes: len(a.former.nodes) > 0,
 	}
-	if a.drain.active {
+	if a.isDraining {
 		record.DrainingRoomCount = a.Status().Rooms
 	}
 	return record

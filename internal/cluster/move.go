@@ -30,10 +30,6 @@ type move struct {
 	reason store.ClaimReason
 	// deadline applies unless the node is draining.
 	deadline time.Duration
-	// failedTargets are incarnations for which a drain has prepared the room before. There is one in every retry.
-	failedTargets  []string
-	preparation    preparation
-	preparingSince time.Duration
 	// request is the MoveRoom that awaits the result, if any.
 	request *MoveRoom
 	// cancelReason is set while a canceled move waits for the epoch that fences its target.
@@ -77,8 +73,8 @@ func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
 		}
 		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)
 	}
-	if nodes := filterNodes(a.peers, hasSpareCapacity); len(nodes) > 0 {
-		return slices.MinFunc(preferNodes(nodes, a.leases.isCurrent, a.regions.isLocal), compareUtilization), nil
+	if id := planner.SelectIdlestTarget(a.describeTargets()); id != "" {
+		return a.directory.nodes[id], nil
 	}
 	return nil, fmt.Errorf("%w: no other node has spare capacity", ErrNoTarget)
 }
@@ -95,7 +91,7 @@ func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.
 
 // expireMoves cancels the moves that cannot complete. It lets a requested claim time out first.
 func (a *Agent) expireMoves() {
-	if len(a.moves) == 0 || a.drain.active {
+	if len(a.moves) == 0 || a.isDraining {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.moves)) {
@@ -124,20 +120,22 @@ func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
 	a.finishMove(running.id.Name, targetProblem)
 }
 
+// endMoveOfRemovedRoom takes a room that no longer runs here.
+func (a *Agent) endMoveOfRemovedRoom(name string) {
+	if move := a.moves[name]; a.isDraining {
+		a.drain.RemoveRoom(a.uptime, name, move != nil && a.directory.getOwner(name).Owner == move.target)
+	}
+	a.finishMove(name, "had not claimed when the room stopped or moved elsewhere")
+}
+
 // finishMove ends the room's move, if it has one. It has succeeded if the target owns the room.
 func (a *Agent) finishMove(name, targetProblem string) {
 	move := a.moves[name]
 	delete(a.moves, name)
-	if move == nil {
+	if move == nil || move.request == nil {
 		return
 	}
 	entry := a.directory.getOwner(name)
-	if entry.Owner == move.target {
-		a.drain.progressAt = a.uptime
-	}
-	if move.request == nil {
-		return
-	}
 	result := MoveFinished{RequestID: move.request.RequestID}
 	if entry.Owner == move.target {
 		result.Ownership = entry.Ownership

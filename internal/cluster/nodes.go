@@ -52,15 +52,6 @@ func (n *nodeEntry) getUtilization(load int64) float64 {
 	return float64(load) / float64(max(n.getConfiguredCapacity(), 1))
 }
 
-// hasCapacityFor reports whether the node's measured capacity would still carry it with load more.
-func (n *nodeEntry) hasCapacityFor(load int64) bool {
-	return n.Load+load <= n.Capacity
-}
-
-func compareUtilization(x, y *nodeEntry) int {
-	return cmp.Compare(x.getUtilization(x.Load), y.getUtilization(y.Load))
-}
-
 func compareIncarnation(x, y *nodeEntry) int {
 	return cmp.Compare(x.Incarnation, y.Incarnation)
 }
@@ -100,13 +91,6 @@ func findNode(nodes []*nodeEntry, matches func(*nodeEntry) bool) *nodeEntry {
 	return nil
 }
 
-func sumLoadAndCapacity(nodes []*nodeEntry) (load, capacity int64) {
-	for _, node := range nodes {
-		load, capacity = load+node.Load, capacity+node.getConfiguredCapacity()
-	}
-	return load, capacity
-}
-
 func (a *Agent) canTakeRooms(incarnation string) bool {
 	node := a.directory.nodes[incarnation]
 	return node != nil && !node.Draining && !node.hasLapsed
@@ -134,7 +118,7 @@ func (a *Agent) handleNodesChange() {
 // listActiveNodes returns the nodes that can take rooms. It has this node's current record instead of
 // the published one.
 func (a *Agent) listActiveNodes() []*nodeEntry {
-	if a.drain.active {
+	if a.isDraining {
 		return a.peers
 	}
 	return append(slices.Clip(a.peers), newNodeEntry(a.buildRecord(), 0))

@@ -51,7 +51,7 @@ func (a *Agent) claimFromIsolatedOwners() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
-		if local := a.replicas[name]; local.canActivate() && !a.drain.active {
+		if local := a.replicas[name]; local.canActivate() && !a.isDraining {
 			if claim := a.decideIsolationTakeover(a.directory.getOwner(name)); claim != nil {
 				a.getRoute(name).requestedClaim = claim
 			}

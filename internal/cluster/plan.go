@@ -20,18 +20,8 @@ const (
 // planMoves offers the rooms that the planner chooses.
 func (a *Agent) planMoves() {
 	published := a.directory.nodes[a.self.Incarnation]
-	if !a.planner.IsDue(a.uptime, a.stalls.keepsStalling(a.now)) || a.drain.active || published == nil {
+	if !a.planner.IsDue(a.uptime, a.stalls.keepsStalling(a.now)) || a.isDraining || published == nil {
 		return
-	}
-	describeNode := func(node *nodeEntry) planner.Node {
-		isHealthy := !node.Overloaded && !node.Stalling && !node.isSuspected && a.leases.isCurrent(node)
-		return planner.Node{ID: node.Incarnation, URL: node.URL, Load: node.Load, Capacity: node.Capacity, ConfiguredCapacity: node.getConfiguredCapacity(), IsHealthy: isHealthy}
-	}
-	getPeerID := func(url string) string {
-		if node := a.peersByURL[url]; node != nil {
-			return node.Incarnation
-		}
-		return ""
 	}
 	snapshot := planner.Snapshot{
 		Self:       a.describeSelf(),
@@ -40,16 +30,16 @@ func (a *Agent) planMoves() {
 		// A node without the store, or with a late watch, cannot tell whether its standbys stall too.
 		KeepsStalling: a.stalls.keepsStalling(a.now) && !a.degraded && !a.mayHaveUnreadReports(),
 	}
-	snapshot.Peers, snapshot.RemoteRegions = a.groupPeersByRegion(describeNode)
+	snapshot.Peers, snapshot.RemoteRegions = a.groupPeersByRegion(a.describePeer)
 	mayMoveRelayed := !a.degraded && !published.wasRecentlyOverloaded(a.uptime)
 	for name, running := range a.running {
 		room := planner.Room{
 			Name: name, Load: running.load, ParticipantCount: running.size.ParticipantCount, IsMoving: a.moves[name] != nil || a.uptime < running.claimDeadline,
-			HomeRegion: running.homeRegion, StandbyID: getPeerID(running.standbyURL), Arrival: a.replicas[name].arrival,
+			HomeRegion: running.homeRegion, StandbyID: a.getPeerID(running.standbyURL), Arrival: a.replicas[name].arrival,
 			IsPinned: running.pinned, IsReconnecting: running.size.ReconnectingCount > 0,
 		}
 		if since, isRelayed := a.relays.relayedSince[name]; isRelayed && a.uptime-since >= relayedMoveDelay && mayMoveRelayed && running.size.ReconnectingCount == 0 {
-			room.IsRelayed, room.RelayID = true, getPeerID(running.size.RelayURL)
+			room.IsRelayed, room.RelayID = true, a.getPeerID(running.size.RelayURL)
 		}
 		snapshot.Rooms = append(snapshot.Rooms, room)
 	}
@@ -67,7 +57,7 @@ func (a *Agent) planMoves() {
 // handleOffers takes the offers and the acceptances in handover.
 func (a *Agent) handleOffers(handover Handover) {
 	sender := a.directory.nodes[handover.Sender]
-	if sender == nil || a.drain.active {
+	if sender == nil || a.isDraining {
 		return
 	}
 	for _, offer := range handover.Accepted {
@@ -86,6 +76,19 @@ func (a *Agent) startOfferedMove(offer planner.Offer, target store.Node) {
 	if running != nil && a.moves[offer.Room] == nil && a.uptime >= running.claimDeadline && a.planner.TryMove(a.uptime, offer.Room, target.Incarnation, offer.Reason) {
 		a.startMove(running, target, offer.Reason)
 	}
+}
+
+func (a *Agent) describePeer(node *nodeEntry) planner.Node {
+	isHealthy := !node.Overloaded && !node.Stalling && !node.isSuspected && a.leases.isCurrent(node)
+	return planner.Node{ID: node.Incarnation, URL: node.URL, Load: node.Load, Capacity: node.Capacity, ConfiguredCapacity: node.getConfiguredCapacity(), IsHealthy: isHealthy}
+}
+
+// getPeerID returns "" if no node at url can take rooms.
+func (a *Agent) getPeerID(url string) string {
+	if node := a.peersByURL[url]; node != nil {
+		return node.Incarnation
+	}
+	return ""
 }
 
 // describeSelf includes the load of the claims in flight.

@@ -169,16 +169,6 @@ func (a *Agent) awaitsHomeRegion(entry ownerEntry, held *heldHello) bool {
 	return a.config.Region != "" && entry.HomeRegion == "" && running.size.ParticipantCount == 0 && a.uptime-held.arrivedAt < homeClaimTimeout
 }
 
-// preferNearbyNodes returns those of nodes that can take running and are in this region, or else in the region of its recovery
-// node. If there are none, or none of nodes is remote, it returns all.
-func (a *Agent) preferNearbyNodes(nodes []*nodeEntry, running *runningRoom, canTake func(*nodeEntry) bool) []*nodeEntry {
-	if !slices.ContainsFunc(nodes, func(node *nodeEntry) bool { return !a.regions.isLocal(node) }) {
-		return nodes
-	}
-	recovery := a.peersByURL[running.recoveryURL]
-	return preferNodes(nodes, canTake, a.regions.isLocal, func(node *nodeEntry) bool { return recovery != nil && node.Region == recovery.Region })
-}
-
 // groupPeersByRegion returns planner.Snapshot.Peers and planner.Snapshot.RemoteRegions.
 func (a *Agent) groupPeersByRegion(describeNode func(*nodeEntry) planner.Node) (local []planner.Node, remote []planner.RemoteRegion) {
 	for _, node := range filterNodes(a.peers, a.regions.isLocal) {

@@ -51,8 +51,6 @@ type runningRoom struct {
 	standby      *follower
 	followers    []*follower
 	standbyCount uint64
-	// rejectedTargets are the nodes to which not every client could link in the current drain.
-	rejectedTargets []rejectedTarget
 	// hasLostFollower tells that a feed of this epoch had an unknown outcome.
 	hasLostFollower bool
 }
@@ -129,7 +127,7 @@ func (a *Agent) listLargestRooms(matches func(*runningRoom) bool) (rooms []*runn
 }
 
 func (a *Agent) removeRunning(running *runningRoom) {
-	a.finishMove(running.id.Name, "had not claimed when the room stopped or moved elsewhere")
+	a.endMoveOfRemovedRoom(running.id.Name)
 	if local := a.replicas[running.id.Name]; local != nil {
 		local.fedLoad = running.load
 	}

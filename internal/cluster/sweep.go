@@ -22,7 +22,7 @@ func (SweepNode) isEffect() {}
 // sweepOrphans claims the rooms that nobody runs and no client asks for, so that their sessions
 // expire and they are deleted. It also unregisters the nodes whose leases have lapsed.
 func (a *Agent) sweepOrphans() {
-	if a.uptime < a.nextSweepAt || a.drain.exiting {
+	if a.uptime < a.nextSweepAt || a.isExiting {
 		return
 	}
 	a.nextSweepAt = a.uptime + sweepInterval
@@ -97,5 +97,5 @@ func (a *Agent) advanceRemoval(swept *nodeEntry) bool {
 // to the others, because leases age slowly on its clock.
 func (a *Agent) isSweeperOf(key, homeRegion string) bool {
 	isInHomeRegion := func(node *nodeEntry) bool { return placement.IsSameRegion(node.Region, homeRegion) }
-	return !a.drain.active && a.isSelf(slices.MinFunc(preferNodes(a.listActiveNodes(), isNotStalling, isInHomeRegion), orderByHash(key)))
+	return !a.isDraining && a.isSelf(slices.MinFunc(preferNodes(a.listActiveNodes(), isNotStalling, isInHomeRegion), orderByHash(key)))
 }

@@ -273,7 +273,7 @@ func (a *Agent) investigateSuspects() {
 			}
 			if suspect.probe.tryStart(a.uptime, interval) {
 				suspect.probed, suspect.probedAt = suspect.waiting, a.uptime
-				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.drain.active || a.degraded, Waiting: suspect.waiting}})
+				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.isDraining || a.degraded, Waiting: suspect.waiting}})
 			}
 		}
 		suspect.waiting = nil
