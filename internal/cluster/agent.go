@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
+	"github.com/wovenleaf/rsfu/internal/cluster/lease"
 	"github.com/wovenleaf/rsfu/internal/cluster/permit"
 	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/cluster/planner"
@@ -53,9 +54,10 @@ type Agent struct {
 	uptime time.Duration
 	stalls stallHistory
 
-	lease     ownLease
-	leases    leaseList
-	directory directory
+	leases lease.Tracker
+	// isLatenessCommon tells that so many leases were late that the cause is probably in the store or the network.
+	isLatenessCommon bool
+	directory        directory
 	// peers are the other nodes that can take rooms, sorted by incarnation.
 	peers      []*nodeEntry
 	peersByURL map[string]*nodeEntry
@@ -94,7 +96,7 @@ type Agent struct {
 	degraded, mayHaveUnseenClients, nodesChanged bool
 	// degradedChangedAt is when degraded last changed.
 	degradedChangedAt time.Duration
-	// storeOutageAt is the last uptime at which no renewal had committed for storeOutageTimeout.
+	// storeOutageAt is the last uptime at which no renewal had committed for lease.OutageTimeout.
 	storeOutageAt time.Duration
 
 	// load and participantCount are sums over the running rooms.
@@ -142,7 +144,9 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	for _, input := range inputs {
 		input.applyTo(a)
 	}
-	a.renewLease()
+	if a.leases.TryStartRenewal(a.uptime) {
+		a.emit(RenewLease{Incarnation: a.self.Incarnation, RequestedAt: now})
+	}
 	a.recordStoreOutage()
 	if a.directory.isLoaded() {
 		a.advanceRegions()

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/lease"
 	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -11,17 +12,15 @@ import (
 // A degraded node's rooms are normally taken because its lease lapses. It hands them over itself in case they are not:
 // its renewals may commit while their replies time out, or its standbys and the sweeper may lack the store too.
 
-// degradedOwnerTimeout is how long a degraded node keeps its rooms, and how long their target must have had the store.
-const degradedOwnerTimeout = liveLeaseTimeout
-
+// hasDegradedTimedOut reports whether the node has kept its rooms without the store for long enough.
 func (a *Agent) hasDegradedTimedOut() bool {
-	return a.degraded && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout
+	return a.degraded && a.uptime-a.degradedChangedAt >= lease.OutageTimeout
 }
 
 // searchForClaimer asks the standbys and one more peer per sweepInterval whether they can claim. It offers that
 // peer the rooms that this node owns but has not loaded.
 func (a *Agent) searchForClaimer() {
-	if !a.hasStoreOutage() || a.uptime < a.nextClaimerSearchAt || len(a.peers) == 0 {
+	if !a.leases.HasOutage(a.now) || a.uptime < a.nextClaimerSearchAt || len(a.peers) == 0 {
 		return
 	}
 	a.nextClaimerSearchAt = a.uptime + sweepInterval

@@ -80,7 +80,7 @@ func (a *Agent) describeTargets() []*planner.Target {
 	for index, node := range a.peers {
 		targets[index] = &planner.Target{
 			Node: a.describePeer(node), Region: node.Region, IsLocal: a.regions.isLocal(node),
-			HasCurrentLease: a.leases.isCurrent(node), IsStalling: node.Stalling, IsOverloaded: node.Overloaded, AcceptsFeeds: a.acceptsFeeds(node),
+			HasCurrentLease: a.hasCurrentLease(node), IsStalling: node.Stalling, IsOverloaded: node.Overloaded, AcceptsFeeds: a.acceptsFeeds(node),
 			HasNewerVersion: semver.Compare(node.Version, a.config.Version) > 0,
 			// In a rolling restart, in any order, the nodes of under half this one's age will not drain again.
 			HasStartedRecently: node.firstSeenAt > a.uptime/2,

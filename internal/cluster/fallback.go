@@ -118,7 +118,7 @@ func (a *Agent) listFallbackURLs(running *runningRoom) (urls []string) {
 
 // publishStatus tells the rooms when the lease fails or recovers, clients may start or stop going unseen, or their fallbacks change.
 func (a *Agent) publishStatus() {
-	degraded, mayHaveUnseenClients := a.isLeaseFailing(), a.mayMissClients()
+	degraded, mayHaveUnseenClients := a.leases.IsFailing(a.uptime), a.mayMissClients()
 	if !a.reports.notices.updateDeferral(a.uptime) && degraded == a.degraded && mayHaveUnseenClients == a.mayHaveUnseenClients && !a.nodesChanged {
 		return
 	}

@@ -58,7 +58,7 @@ type FeedReply struct {
 	// IsRefused tells that the node is another incarnation, or is starting. Otherwise Rooms is parallel to Feed.Rooms.
 	IsRefused bool           `json:"refused"`
 	Rooms     []FeedProgress `json:"rooms"`
-	// CanClaim tells that the node is ready, and has had the store for degradedOwnerTimeout.
+	// CanClaim tells that the node is ready, and has had the store for lease.OutageTimeout.
 	CanClaim bool `json:"can_claim"`
 	// AcceptsMirrors advertises the peer call that mirrors transports. The drivers set and read it.
 	AcceptsMirrors bool `json:"accepts_mirrors,omitzero"`

@@ -176,9 +176,8 @@ func (input WatchResult) applyTo(a *Agent) {
 	a.handleWatchResult(input.Update)
 }
 func (input RenewLeaseResult) applyTo(a *Agent) {
-	a.lease.recordRenewal(a.now, a.uptime, input)
+	a.leases.RecordRenewal(a.now, a.uptime, input.Revision, input.RequestedAt)
 }
-func (input ListLeasesResult) applyTo(a *Agent)   { a.handleListLeasesResult(input) }
 func (PutNodeResult) applyTo(a *Agent)            { a.record.finish() }
 func (input GetOwnershipResult) applyTo(a *Agent) { a.handleGetOwnershipResult(input) }
 func (input ClaimResult) applyTo(a *Agent)        { a.handleClaimResult(input) }

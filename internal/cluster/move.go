@@ -40,8 +40,8 @@ func (a *Agent) handleMoveRoom(request MoveRoom) {
 	result, running := MoveFinished{RequestID: request.RequestID}, a.running[request.Room]
 	if running == nil {
 		result.Err = fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, request.Room)
-	} else {
-		result.Err = a.admitCommand(&running.moveCommands, running.id.Epoch, commandAttempt{revision: request.Revision})
+	} else if !running.moveCommands.TryAdmit(a.getCommandClock(), running.id.Epoch, request.Revision) {
+		result.Err = a.newStaleCommandError(request.Revision)
 	}
 	switch {
 	case result.Err != nil:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/lease"
 	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -35,7 +36,7 @@ func (a *Agent) describeTakeover(name string) planner.Takeover {
 	return planner.Takeover{
 		Room: name, Load: a.predictRoomLoad(name), IsMeasured: local != nil && local.fedLoad > 0,
 		Self:              a.describeSelf(),
-		IsOwnerOverloaded: owner != nil && owner.Overloaded, IsLatenessCommon: a.leases.isLatenessCommon,
+		IsOwnerOverloaded: owner != nil && owner.Overloaded, IsLatenessCommon: a.isLatenessCommon,
 	}
 }
 
@@ -47,7 +48,7 @@ func (a *Agent) tryOptionalClaim(name string) bool {
 // claimFromIsolatedOwners takes the rooms whose standby this node is from the owners that have lost the store.
 // Their media continues under votes, so no client asks for that.
 func (a *Agent) claimFromIsolatedOwners() {
-	if a.leases.countLapsed(a.directory.nodes, liveLeaseTimeout) == 0 {
+	if a.leases.CountLapsed(maps.Keys(a.directory.nodes), lease.OutageTimeout) == 0 {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
@@ -62,11 +63,11 @@ func (a *Agent) claimFromIsolatedOwners() {
 // decideIsolationTakeover returns a claim of the room in entry, whose owner may still forward it, or nil.
 func (a *Agent) decideIsolationTakeover(entry ownerEntry) *store.Claim {
 	owner := entry.Owner.Incarnation
-	lapse := a.leases.findLapse(owner, liveLeaseTimeout)
+	lapse := a.leases.FindLapse(owner, lease.OutageTimeout)
 	if lapse == nil {
 		return nil
 	}
-	if a.leases.findLapse(owner, maxIsolationDuration) == nil && !a.tryOptionalClaim(entry.Room) {
+	if a.leases.FindLapse(owner, maxIsolationDuration) == nil && !a.tryOptionalClaim(entry.Room) {
 		return nil
 	}
 	return a.buildClaim(RoomID{Name: entry.Room, Epoch: entry.Epoch}, store.ClaimIsolated, lapse)

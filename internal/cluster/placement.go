@@ -12,7 +12,7 @@ import (
 
 func (a *Agent) describeForPlacement(node *nodeEntry) placement.Node {
 	return placement.Node{
-		NodeRecord: &node.NodeRecord, IsActive: !node.Draining && !node.hasLapsed, HasCurrentLease: a.leases.isCurrent(node),
+		NodeRecord: &node.NodeRecord, IsActive: !node.Draining && !node.hasLapsed, HasCurrentLease: a.hasCurrentLease(node),
 		IsHeard: node.isHeard, IsSuspected: node.isSuspected, RoundTrip: node.roundTrip,
 	}
 }

@@ -79,7 +79,7 @@ func (a *Agent) startOfferedMove(offer planner.Offer, target store.Node) {
 }
 
 func (a *Agent) describePeer(node *nodeEntry) planner.Node {
-	isHealthy := !node.Overloaded && !node.Stalling && !node.isSuspected && a.leases.isCurrent(node)
+	isHealthy := !node.Overloaded && !node.Stalling && !node.isSuspected && a.hasCurrentLease(node)
 	return planner.Node{ID: node.Incarnation, URL: node.URL, Load: node.Load, Capacity: node.Capacity, ConfiguredCapacity: node.getConfiguredCapacity(), IsHealthy: isHealthy}
 }
 

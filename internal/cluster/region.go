@@ -97,7 +97,7 @@ func (a *Agent) advanceRegions() {
 	if a.config.Region == "" {
 		return
 	}
-	a.permit.SetStoreRoundTrip(a.lease.getRoundTrip())
+	a.permit.SetStoreRoundTrip(a.leases.GetRoundTrip())
 	r.Update(func(yield func(placement.Node) bool) {
 		for _, node := range a.directory.nodes {
 			if !yield(a.describeForPlacement(node)) {

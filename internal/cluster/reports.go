@@ -159,7 +159,7 @@ func (input WaitingReport) applyTo(a *Agent) {
 // isDirectoryCurrent reports whether the store has recently confirmed the directory. Otherwise a node that it names as
 // an owner may have lost the room long ago.
 func (a *Agent) isDirectoryCurrent() bool {
-	return a.now.Sub(a.lease.getLastRequestTime(a.directory.revision)) < maxDirectoryAge+a.permit.GetStoreDelay()
+	return a.now.Sub(a.leases.GetLastRequestTime(a.directory.revision)) < maxDirectoryAge+a.permit.GetStoreDelay()
 }
 
 // recordAnsweredProbe ends the indirect reports of the sessions in probed, if the probed node is known to own their rooms.
@@ -184,7 +184,7 @@ func (a *Agent) mayMissClients() bool {
 
 // mayHaveUnreadReports includes the watch, which delivers the reports of the previous release.
 func (a *Agent) mayHaveUnreadReports() bool {
-	return a.uptime-a.reports.readAt >= maxReportLag || a.directory.revision < a.lease.getRevisionAt(a.uptime-maxReportLag)
+	return a.uptime-a.reports.readAt >= maxReportLag || a.directory.revision < a.leases.GetRevisionAt(a.uptime-maxReportLag)
 }
 
 // exchangeReports sends this node's reports, and reads those for it.

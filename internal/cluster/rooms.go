@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/command"
 	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
@@ -33,8 +34,8 @@ type runningRoom struct {
 	pinned       bool
 	confirmation confirmation
 
-	moderations, moveCommands commandHistory
-	reservations              reservations
+	moderations  command.Moderations
+	moveCommands command.History
 	// refusedMoveIDs has the MoveRoom.ReceiptID of the last maxRefusedMoves that got ErrNoTarget.
 	refusedMoveIDs []string
 	// isClaimRequested tells that a Handover of this epoch has been sent, and may still arrive.

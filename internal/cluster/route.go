@@ -53,7 +53,7 @@ func (a *Agent) advanceRoutes() {
 			a.takeRequestedClaim(route, &needs)
 		}
 		switch {
-		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)) && !a.hasStoreOutage():
+		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)) && !a.leases.HasOutage(a.now):
 			a.setPendingLoad(route, a.predictRoomLoad(name))
 			a.startOperation(route, Claim{Claim: *needs.claim})
 		case needs.read:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/lease"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -45,7 +46,7 @@ func (s *standbyRole) canActivate() bool {
 // handleFeed answers at once, so a reply shows the installation of an earlier feed.
 func (a *Agent) handleFeed(feed Feed) {
 	reply := FeedReply{IsRefused: feed.Incarnation != a.self.Incarnation || !a.directory.isLoaded()}
-	reply.CanClaim = a.IsReady() && a.uptime-a.degradedChangedAt >= degradedOwnerTimeout
+	reply.CanClaim = a.IsReady() && a.uptime-a.degradedChangedAt >= lease.OutageTimeout
 	for _, room := range feed.Rooms {
 		if !reply.IsRefused {
 			reply.Rooms = append(reply.Rooms, a.followRoom(feed.Owner, room))

@@ -2,10 +2,10 @@ package cluster
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/lease"
 	"github.com/wovenleaf/rsfu/internal/cluster/permit"
 	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
@@ -31,7 +31,7 @@ func (a *Agent) sweepOrphans() {
 	a.expireStandbys()
 	a.readLeases()
 	for incarnation, rooms := range a.directory.roomsByOwner {
-		if incarnation == a.self.Incarnation || a.leases.findLapse(incarnation, orphanTimeout) != nil {
+		if incarnation == a.self.Incarnation || a.leases.FindLapse(incarnation, lease.OrphanTimeout) != nil {
 			for name := range rooms {
 				a.claimIfOrphaned(name)
 			}
@@ -45,7 +45,7 @@ func (a *Agent) claimIfOrphaned(name string) {
 		return
 	}
 	entry := a.directory.getOwner(name)
-	lapse := a.leases.findLapse(entry.Owner.Incarnation, orphanTimeout)
+	lapse := a.leases.FindLapse(entry.Owner.Incarnation, lease.OrphanTimeout)
 	if entry.Epoch != 0 && (entry.Owner == a.self || lapse != nil && a.isSweeperOf(name, entry.HomeRegion)) {
 		a.getRoute(name).requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: entry.Epoch}, store.ClaimOrphan, lapse)
 	}
@@ -53,16 +53,16 @@ func (a *Agent) claimIfOrphaned(name string) {
 
 func (a *Agent) sweepLapsedNodes() {
 	// A lagging watch may not have delivered the record of a lapsed node.
-	if a.directory.revision < a.lease.getRevisionAt(a.uptime-orphanTimeout) {
+	if a.directory.revision < a.leases.GetRevisionAt(a.uptime-lease.OrphanTimeout) {
 		return
 	}
-	incarnations := slices.Collect(maps.Keys(a.leases.byIncarnation))
+	incarnations := slices.Collect(a.leases.ListIncarnations())
 	for _, node := range a.directory.listKnownNodes() {
 		incarnations = append(incarnations, node.Incarnation)
 	}
 	slices.Sort(incarnations)
 	for _, incarnation := range slices.Compact(incarnations) {
-		lapse, node := a.leases.findLapse(incarnation, orphanTimeout), a.directory.findKnownNode(incarnation)
+		lapse, node := a.leases.FindLapse(incarnation, lease.OrphanTimeout), a.directory.findKnownNode(incarnation)
 		switch {
 		case lapse == nil:
 		case node != nil && a.isSuccessorOf(node):

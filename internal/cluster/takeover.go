@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/health"
+	"github.com/wovenleaf/rsfu/internal/cluster/lease"
 	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -24,8 +25,6 @@ const (
 	// crashHeadStart is the same after a crash, for a node at which no client waited before. A standby that is later
 	// would be suspected itself.
 	crashHeadStart = 300 * time.Millisecond
-	// storeOutageTimeout is the gap in the renewals that distinguishes an outage of the store from a stall.
-	storeOutageTimeout = 2 * time.Second
 	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth. A move restarts
 	// the resume window, whose default must also cover a repeated Hello, unreachableTimeout and a lagging watch.
 	unreachableMoveInterval = 20 * time.Second
@@ -77,7 +76,7 @@ func (s *suspect) isSlow(now time.Duration) bool {
 
 // mayAnswer reports whether the node answers probes, or has had little time to.
 func (s *suspect) mayAnswer(now time.Duration) bool {
-	return !s.crashed && now-s.aliveAt < leaseTimeout+s.distanceDelay
+	return !s.crashed && now-s.aliveAt < lease.Timeout+s.distanceDelay
 }
 
 func (s *suspect) hasAnsweredForRoom(name string) bool {
@@ -158,7 +157,7 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 		a.activateIfWitnessed(entry)
 		return nil
 	}
-	if lapse := a.leases.findLapse(entry.Owner.Incarnation, leaseTimeout); lapse != nil && !a.isOwnerRunning(entry.Owner.Incarnation) {
+	if lapse := a.leases.FindLapse(entry.Owner.Incarnation, lease.Timeout); lapse != nil && !a.isOwnerRunning(entry.Owner.Incarnation) {
 		return a.buildClaim(previous, store.ClaimLapse, lapse)
 	}
 	if a.wouldReverseMove(entry) || a.mayLoseProbes(suspect) || !a.tryOptionalClaim(entry.Room) {
@@ -171,13 +170,13 @@ func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.C
 // another node that is its running standby, which hears the owner's heartbeats and has the clients' links.
 func (a *Agent) decideLeaseTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
 	owner := entry.Owner.Incarnation
-	lapse := a.leases.findLapse(owner, leaseTimeout+a.getSilenceTimeout(entry)-health.SilenceTimeout)
+	lapse := a.leases.FindLapse(owner, lease.Timeout+a.getSilenceTimeout(entry)-health.SilenceTimeout)
 	if lapse == nil {
 		return nil
 	}
 	hasOtherStandby := !a.isStandby(entry.Room) && waiting.standbyURL != "" && waiting.standbyURL != a.self.URL && !a.hasStandbyFailed(waiting.standbyURL)
 	switch node := a.directory.nodes[owner]; {
-	case hasOtherStandby && (node == nil || !node.isSuspected) && a.leases.findLapse(owner, orphanTimeout) == nil:
+	case hasOtherStandby && (node == nil || !node.isSuspected) && a.leases.FindLapse(owner, lease.OrphanTimeout) == nil:
 		return nil
 	case a.isOwnerRunning(owner):
 		return a.decideIsolationTakeover(entry)
@@ -194,7 +193,7 @@ func (a *Agent) isOwnerRunning(incarnation string) bool {
 	case node != nil && (node.isHeard || node.isSuspected):
 		return node.isHeard
 	case probed.isAnswering:
-		return a.uptime-probed.aliveAt < leaseTimeout+probed.distanceDelay
+		return a.uptime-probed.aliveAt < lease.Timeout+probed.distanceDelay
 	default:
 		return a.uptime-probed.aliveAt < probeInterval+probed.distanceDelay
 	}
@@ -211,17 +210,12 @@ func (a *Agent) mayHaveOtherStandby(entry ownerEntry, waiting waitingClient) boo
 
 // hasStandbyHadHeadStart does not depend on stable renewals alone, which a store that stalls every second never allows.
 func (a *Agent) hasStandbyHadHeadStart(waiting waitingClient) bool {
-	return a.lease.hasBeenStable(a.now, a.uptime, standbyHeadStart) ||
-		a.uptime-max(waiting.arrivedAt, a.storeOutageAt) >= storeOutageTimeout+standbyHeadStart
-}
-
-// hasStoreOutage forbids a claim, which could commit while its reply, and thus the room's log, never arrives.
-func (a *Agent) hasStoreOutage() bool {
-	return a.now.Sub(a.lease.lastConfirmedTime) >= storeOutageTimeout
+	return a.leases.HasBeenStable(a.now, a.uptime, standbyHeadStart) ||
+		a.uptime-max(waiting.arrivedAt, a.storeOutageAt) >= lease.OutageTimeout+standbyHeadStart
 }
 
 func (a *Agent) recordStoreOutage() {
-	if a.hasStoreOutage() {
+	if a.leases.HasOutage(a.now) {
 		a.storeOutageAt = a.uptime
 		a.planner.PostponeRebalancing(a.uptime + rebalanceDelay)
 	}

@@ -24,7 +24,7 @@ func (a *Agent) getQuorum() int {
 // extendPermit emits a PermitForwarding for each new verification, and asks the peers if the store gives none.
 func (a *Agent) extendPermit() {
 	// A renewal commits after every claim that preceded its request. A watch that has reached it has delivered them.
-	a.permit.RecordStoreVerification(a.lease.getLastRequestTime(a.directory.revision))
+	a.permit.RecordStoreVerification(a.leases.GetLastRequestTime(a.directory.revision))
 	if a.permit.NeedsVotes(a.now) && a.uptime >= a.nextVoterSelectionAt {
 		a.nextVoterSelectionAt = a.uptime + TickInterval/2
 		a.requestVotes()

@@ -1,4 +1,4 @@
-package cluster
+package command
 
 import (
 	"slices"
@@ -16,19 +16,10 @@ const deletionKey = "\xff"
 // Reservations admit one request per round trip, so those of a burst would delay every other command for seconds.
 const maxContenderCount = 2
 
-// RefusedDeletion is the Input that reports an outdated precondition of a forced deletion of Room.
-type RefusedDeletion struct{ Room string }
-
-func (input RefusedDeletion) applyTo(a *Agent) {
-	if running := a.running[input.Room]; running != nil && !running.reservations.blocksAttempt(a.uptime, deletionKey, commandAttempt{}) {
-		running.reservations.recordRefusal(a.uptime, deletionKey, commandAttempt{})
-	}
-}
-
 // reservation is the last refused attempt of the request with the idempotency key.
 type reservation struct {
 	key       string
-	attempt   commandAttempt
+	attempt   attempt
 	refusedAt time.Duration
 	// blocksUntil is 0 after every other refusal, so that a request that never succeeds does not starve the others.
 	blocksUntil time.Duration
@@ -36,34 +27,34 @@ type reservation struct {
 
 type reservations []reservation
 
-func (r *reservations) blocksAttempt(uptime time.Duration, key string, attempt commandAttempt) bool {
+func (r *reservations) blocksAttempt(uptime time.Duration, key string, current attempt) bool {
 	return slices.ContainsFunc(*r, func(other reservation) bool {
-		return uptime < other.blocksUntil && other.key != key && other.attempt.canUndo(attempt) &&
-			(attempt.isAttributeChange || !other.attempt.isAttributeChange)
+		return uptime < other.blocksUntil && other.key != key && other.attempt.canUndo(current) &&
+			(current.isAttributeChange || !other.attempt.isAttributeChange)
 	})
 }
 
 // recordRefusal waits for the next attempt twice as long as this one took. A deletion in a busy room takes seconds more.
-func (r *reservations) recordRefusal(uptime time.Duration, key string, attempt commandAttempt) {
-	refused := reservation{key: key, attempt: attempt, refusedAt: uptime}
+func (r *reservations) recordRefusal(uptime time.Duration, key string, current attempt) {
+	refused := reservation{key: key, attempt: current, refusedAt: uptime}
 	for _, previous := range *r {
-		if interval := uptime - previous.refusedAt; previous.key == key && previous.blocksUntil == 0 && interval < maxCommandAge {
+		if interval := uptime - previous.refusedAt; previous.key == key && previous.blocksUntil == 0 && interval < maxAge {
 			if key == deletionKey {
-				interval = maxCommandAge
+				interval = maxAge
 			}
-			refused.blocksUntil = uptime + min(2*interval, maxCommandAge)
+			refused.blocksUntil = uptime + min(2*interval, maxAge)
 		}
 	}
 	r.removeKey(uptime, key)
-	if r.countContenders(attempt) > maxContenderCount {
+	if r.countContenders(current) > maxContenderCount {
 		refused.blocksUntil = 0
 	}
 	*r = append(*r, refused)
 }
 
-func (r *reservations) countContenders(attempt commandAttempt) (contenderCount int) {
+func (r *reservations) countContenders(current attempt) (contenderCount int) {
 	for _, other := range *r {
-		if other.attempt.identity == attempt.identity && other.attempt.isAttributeChange == attempt.isAttributeChange {
+		if other.attempt.identity == current.identity && other.attempt.isAttributeChange == current.isAttributeChange {
 			contenderCount++
 		}
 	}
@@ -72,5 +63,5 @@ func (r *reservations) countContenders(attempt commandAttempt) (contenderCount i
 
 // removeKey also removes the expired reservations.
 func (r *reservations) removeKey(uptime time.Duration, key string) {
-	*r = slices.DeleteFunc(*r, func(other reservation) bool { return other.key == key || uptime-other.refusedAt >= maxCommandAge })
+	*r = slices.DeleteFunc(*r, func(other reservation) bool { return other.key == key || uptime-other.refusedAt >= maxAge })
 }
