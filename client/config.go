@@ -39,6 +39,9 @@ type Config struct {
 	// NoAudioCopies saves the copy of each unmuted audio track that goes to the second node, about 30 kbit/s plus the
 	// track's bitrate. Subscribers then lose the audio of a server's outage; see docs/media-failover.md.
 	NoAudioCopies bool
+	// NoMovingTransport keeps the session's keys on one node, even if the nodes run with --moving-transport. Its whole room then
+	// changes to the second links at a takeover, which costs a keyframe per camera.
+	NoMovingTransport bool
 
 	// OnEvent receives every change of the room after the join, once and in the room's order.
 	OnEvent       func(protocol.Event)

@@ -122,7 +122,9 @@ func (a *Agent) maySplitRoom(local *localReplica) bool {
 func (a *Agent) activateStandby(local *localReplica, reason store.ClaimReason) {
 	if local.canActivate() {
 		local.claimReason, local.hasForwarded, a.pendingReplicas[local.id.Room] = reason, true, local
-		a.emit(SendToRoom{Room: local.id.Room, Input: replica.Activate{Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}}})
+		a.emit(SendToRoom{Room: local.id.Room, Input: replica.Activate{
+			Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}, MayYield: a.degraded || !a.permit.IsValid(a.now),
+		}})
 	}
 }
 

@@ -82,6 +82,7 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 		r.replaceTransport(session, attach, isFirstAttach && resume != nil && r.isActive())
 		session.transport.usesAudioCopies = hello.HasCapability(protocol.CapabilityAudioCopies)
 	}
+	session.transport.move.welcomesReplaced = resume != nil && resume.TransportID == session.transport.move.replacedGeneration
 	session.connection.hasRelays, session.connection.relayURL, session.transport.awaitedAt = len(attach.Relays) > 0, attach.Tunnel.URL, r.uptime
 	if resume != nil {
 		r.recordAppliedSequence(session, resume.Sequence)
@@ -126,12 +127,15 @@ func (r *Replica) buildWelcome(session *session) *protocol.Welcome {
 		Identity:     session.identity,
 		SessionID:    participant.SessionID,
 		Grants:       stored.Grants,
-		TransportID:  session.transport.generation,
+		TransportID:  session.transport.getWelcomedID(),
 		Node:         r.config.Node,
 		Sequence:     r.state.Sequence,
 		Capabilities: r.listCapabilities(),
 	}
 	welcome.ResumeWindowMilliseconds, welcome.RelayURL = r.config.ResumeWindow.Milliseconds(), session.connection.relayURL
+	if session.transport.move.MayMove {
+		welcome.Capabilities = append(slices.Clip(welcome.Capabilities), protocol.CapabilityMovingTransport)
+	}
 	if r.writer != nil {
 		welcome.FallbackURLs, welcome.RecoveryURL, welcome.Link = r.writer.status.FallbackURLs, r.writer.status.RecoveryURL, r.writer.nameStandby(session)
 	} else {

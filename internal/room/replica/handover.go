@@ -58,6 +58,7 @@ type HoldNewStreams struct{}
 func (HoldNewStreams) applyTo(r *Replica) {
 	if r.writer != nil {
 		r.writer.handover.holdsStreamsUntil = r.uptime + ClaimTimeout
+		r.pauseNegotiations()
 	}
 }
 

@@ -158,6 +158,8 @@ type Effects struct {
 	Handover  *Handover
 	// NeedsReclaim asks the node to claim the room again.
 	NeedsReclaim bool
+	// EndedEpoch, unless it is 0, is the epoch that this node's claim has ended. The engine needs it directly after Table.
+	EndedEpoch int64
 	// MediaOnlySessions send packets but no messages to this replica, which does not own the room.
 	MediaOnlySessions []room.SecretHash
 	// SilentSenders still send packets to this replica, although their messages have stopped.

@@ -30,7 +30,11 @@ func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOf
 			r.sendPaused(session)
 		}
 		r.sendLayers(session)
-		r.applyNegotiation(session, session.transport.negotiator.Resend())
+		if session.transport.move.isUnconfirmed() {
+			r.sendMove(session)
+		} else {
+			r.applyNegotiation(session, session.transport.negotiator.Resend())
+		}
 	case firstOffer != nil:
 		if session.transport.resumed {
 			// After a takeover, all publishers get their small answers first. The large offers then overlap
@@ -43,6 +47,15 @@ func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOf
 }
 
 func (r *Replica) handleNegotiation(session *session, message protocol.Negotiation) {
+	if session.transport.move.isUnconfirmed() {
+		return // It is for the replaced transport.
+	}
+	// An offer that has crossed the server's is answered at once, because that changes no state.
+	if t := session.transport; t.negotiator.IsPaused() {
+		if message.Offer != nil && (message.Reply != nil || t.negotiator.PendingOfferID() == 0) {
+			t.move.heldOffer, message.Offer = message.Offer, nil
+		}
+	}
 	if offer := message.Offer; offer != nil && offer.ID != 0 && offer.ID == session.connection.repliedOfferID {
 		// The connection delivers the first reply, which can be thousands of times larger than this message.
 		if message.Offer = nil; message.Reply == nil {
@@ -62,6 +75,9 @@ func (r *Replica) handleNegotiation(session *session, message protocol.Negotiati
 func (r *Replica) advanceNegotiation(session *session) {
 	transport := session.transport
 	r.announceSelection(session)
+	if transport.move.isUnconfirmed() {
+		return
+	}
 	r.sendOfferIfDue(session)
 	r.offerIdleSectionIfDue(session)
 	// A silent client is not stuck: it may come back and answer.
@@ -75,6 +91,7 @@ func (r *Replica) applyNegotiation(session *session, output negotiation.Output) 
 	if output.StreamsChanged || slices.ContainsFunc(output.Transitions, isRollback) {
 		session.transport.entry, r.tableChanged = nil, true
 	}
+	r.tableChanged = r.tableChanged || session.transport.move.MayMove && r.writer != nil && len(output.Transitions) > 0
 	if output.Message == nil {
 		return
 	}
@@ -93,7 +110,7 @@ func (r *Replica) applyNegotiation(session *session, output negotiation.Output) 
 func (r *Replica) sendOfferIfDue(session *session) {
 	transport := session.transport
 	switch isDeferrable := r.uptime-transport.intentChangedAt < maxOfferDelay; {
-	case !transport.needsOffer:
+	case !transport.needsOffer, transport.negotiator.IsPaused():
 	case !r.isActive() && r.uptime >= r.mergesOffersAt && r.uptime < transport.nextPassiveOfferAt:
 	case isDeferrable && r.hasUrgentMessages:
 		r.effects.NeedsStep = true

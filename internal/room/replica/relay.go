@@ -75,6 +75,7 @@ func (r *Replica) mayKeepTransport(session *session, attach Attach) bool {
 		return false
 	}
 	isNamed, isDirect := resume.TransportID == kept.generation, kept.tunnel.URL == "" || kept.hasConnected && kept.relayURL == ""
+	isNamed = isNamed || kept.move.isUnconfirmed() && resume.TransportID == kept.move.replacedGeneration
 	// A relay can restart at other media addresses, which the transport's candidates lack.
 	hasSameRelay := kept.tunnel.URL == attach.Tunnel.URL && (isDirect || slices.Equal(kept.tunnel.MediaAddresses, attach.Tunnel.MediaAddresses))
 	if hasSameRelay || attach.Tunnel.URL == "" && isDirect {

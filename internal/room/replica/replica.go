@@ -43,6 +43,8 @@ type Config struct {
 	// TryGrantRelay reports whether the node's budget allows the replacement of a silent transport, and charges it if so.
 	// Nil allows all.
 	TryGrantRelay func() bool
+	// MovesTransports honors protocol.CapabilityMovingTransport.
+	MovesTransports bool
 	// Random generates ICE credentials, so outside a simulation it must be unpredictable.
 	Random *rand.Rand
 }
@@ -86,6 +88,7 @@ type Replica struct {
 	// hasUrgentMessages defers offers to the next Step, so that what this one sends is not delayed.
 	hasUrgentMessages bool
 	quality           qualityBoard
+	mover             mover
 	qualityLog        qualityLog
 	ranking           trackRanking
 	// codecByTrackID is the buffer of listDownlinks, and trackBuffer that of refreshSubscriptions.

@@ -69,6 +69,7 @@ func (r *Replica) publishReport() {
 
 func (r *Replica) describeLinks(report *Report) {
 	report.HeardID = r.awaited.heardID
+	report.IsNegotiating = r.awaitsConfirmations()
 	canServeSilentClient := false
 	for _, session := range r.sessions {
 		if session.connection == nil {

@@ -42,7 +42,11 @@ type Follow struct {
 }
 
 // Activate is the Input that makes a standby ask the publishers to send to it, before it owns the room.
-type Activate struct{ Activation protocol.Activation }
+type Activate struct {
+	Activation protocol.Activation
+	// MayYield tells that the node lacks a permit or the store, so the owner may well reverse the activation.
+	MayYield bool
+}
 
 // ExpectHandover is the Input that tells a standby that its node is about to claim the room. The claim waits
 // until every link is negotiated.
@@ -72,8 +76,11 @@ func (input Promote) applyTo(r *Replica) {
 		return
 	}
 	r.endOwnership(nil)
+	r.mover.recordEvents(r.state, restored.State, restored.Events)
 	r.replaceState(restored.State, Position{Epoch: input.Epoch, Index: restored.LastIndex})
+	r.moveTransports(input.PreviousEpoch, false)
 	r.setActivation(protocol.Activation{Epoch: input.Epoch})
+	r.effects.EndedEpoch = input.PreviousEpoch
 	r.writer, r.ownedEpoch = newWriter(r, restored, input), input.Epoch
 	r.writer.welcomeLinks()
 	r.effects.Committed = &Committed{Position: r.position, State: r.state}
@@ -85,6 +92,7 @@ func (input Follow) applyTo(r *Replica) {
 	}
 	r.recordOwnerLimits(input.LinkLimits)
 	r.qualityLog.adoptFeed(input.Quality)
+	r.mover.pausedUntil = min(r.mover.pausedUntil, r.uptime+moveDelay)
 	if input.Snapshot != nil {
 		restored, err := room.Restore(store.Log{Snapshot: input.Snapshot, SnapshotIndex: input.Position.Index})
 		if err != nil {
@@ -92,6 +100,7 @@ func (input Follow) applyTo(r *Replica) {
 			return
 		}
 		restored.State.Instance = input.Instance
+		r.mover.recordEvents(r.state, restored.State, nil)
 		r.replaceState(restored.State, input.Position)
 	}
 	for _, data := range input.Batches {
@@ -131,6 +140,7 @@ func (r *Replica) replaceState(state room.State, position Position) {
 }
 
 func (input Activate) applyTo(r *Replica) {
+	r.moveTransports(input.Activation.Epoch, input.MayYield)
 	r.setActivation(input.Activation)
 	for _, session := range r.sessions {
 		r.sendHeartbeat(session, protocol.Heartbeat{})

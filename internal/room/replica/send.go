@@ -44,7 +44,7 @@ func (r *Replica) sendHeartbeat(session *session, heartbeat protocol.Heartbeat) 
 		heartbeat.CannotCommit = r.writer.status.Degraded
 		r.writer.addSearchRequest(&heartbeat)
 	} else {
-		heartbeat.Activation = r.activation
+		heartbeat.Activation, heartbeat.Continues = r.activation, r.describeContinuation(session)
 	}
 	r.sendToSession(session, protocol.ServerMessage{Heartbeat: &heartbeat})
 }

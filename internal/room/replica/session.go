@@ -158,11 +158,16 @@ func (r *Replica) handleMessage(id ConnectionID, message protocol.ClientMessage)
 		r.writer.handleRequest(session, *message.Request)
 	case message.Negotiation != nil:
 		r.handleNegotiation(session, *message.Negotiation)
+	case message.Moved != nil:
+		r.handleMoved(session, *message.Moved)
+	case message.Vote != nil:
+		r.handleVote(session, *message.Vote)
 	case message.Preferences != nil:
 		r.handlePreferences(session, *message.Preferences)
 	case message.Ping != nil:
 		r.awaited.heardID = r.awaited.id
 		r.recordAppliedSequence(session, message.Ping.Sequence)
+		session.transport.move.movable = message.Ping.Movable
 		if session.connection.lastPing = *message.Ping; message.Ping.NeedsOwner {
 			r.sendHeartbeat(session, protocol.Heartbeat{})
 		}
@@ -182,7 +187,7 @@ func (r *Replica) advanceLinks() {
 		timeout = silenceTimeout
 	}
 	for _, session := range r.sessions {
-		switch {
+		switch r.advanceMove(session); {
 		case session.connection == nil:
 			// The packets of a blocked page keep its session alive if this replica becomes the owner.
 			if session.transport != nil && !r.isActive() && r.uptime-max(session.detachedAt, session.mediaReceivedAt) >= passiveSilenceTimeout {

@@ -13,35 +13,46 @@ func (r *Replica) publishTable() {
 	}
 	next := table.Table{Transports: make([]table.Transport, 0, len(r.sessions)), Activation: table.Activation(r.activation)}
 	next.NeedsLoudness = r.ranking.isLarge && r.isActive()
+	next.Sequence, next.ChangedAt = r.state.Sequence, r.mover.changedAt
 	for _, session := range r.sessions {
 		if session.transport == nil {
 			continue
 		}
 		if session.transport.entry == nil {
-			session.transport.setEntry(r.buildTableEntry(session))
+			session.transport.setEntry(r.buildTableEntry(session, session.transport))
 		}
 		if entry := session.transport.entry; entry != nil {
+			r.refreshSignaling(session)
+			entry.Move = session.transport.move.Move
 			next.Transports = append(next.Transports, *entry)
 		}
+		next.Transports = r.appendMoveEntries(next.Transports, session)
 	}
 	r.tableChanged, r.effects.Table = false, &next
 }
 
-// buildTableEntry returns the streams that are both negotiated and committed, or nil before the
-// transport's first exchange. An uplink that awaits its commit is muted, or its packets would be reported as lost.
-func (r *Replica) buildTableEntry(session *session) *table.Transport {
-	negotiator := session.transport.negotiator
-	remote, negotiated := negotiator.Remote()
+// buildEmptyEntry returns t without streams, or nil before its first exchange.
+func (t *transport) buildEmptyEntry() *table.Transport {
+	remote, negotiated := t.negotiator.Remote()
 	if !negotiated {
 		return nil
 	}
-	local := negotiator.Local()
-	entry := &table.Transport{
-		ID: uint64(session.transport.connection), Resumed: session.transport.resumed, Preferences: session.preferences,
+	local := t.negotiator.Local()
+	return &table.Transport{
+		ID: uint64(t.connection), Resumed: t.resumed, Move: t.move.Move,
 		LocalUfrag: local.Ufrag, LocalPassword: local.Password, RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
-		PreviousCredentials: negotiator.GetPreviousCredentials(), InheritedLimit: session.transport.inheritedLimit,
-		UsesAudioCopies: session.transport.usesAudioCopies,
+		PreviousCredentials: t.negotiator.GetPreviousCredentials(), InheritedLimit: t.inheritedLimit, UsesAudioCopies: t.usesAudioCopies,
 	}
+}
+
+// buildTableEntry returns the streams of t that are both negotiated and committed, or nil before its first exchange. An uplink
+// that awaits its commit is muted, or its packets would be reported as lost.
+func (r *Replica) buildTableEntry(session *session, t *transport) *table.Transport {
+	entry, negotiator := t.buildEmptyEntry(), t.negotiator
+	if entry == nil {
+		return nil
+	}
+	entry.Preferences = session.preferences
 	participant, _ := r.state.FindParticipant(session.identity)
 	for _, stream := range negotiator.Receiving() {
 		if r.mayAwaitCommit(session, stream) {
@@ -56,7 +67,7 @@ func (r *Replica) buildTableEntry(session *session) *table.Transport {
 			}
 		}
 	}
-	entry.Downlinks = r.listDownlinks(session.transport)
+	entry.Downlinks = r.listDownlinks(t)
 	return entry
 }
 

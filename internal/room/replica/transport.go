@@ -50,6 +50,7 @@ type transport struct {
 	// tunnel is that of the Attach that created it, and relayURL that of the last MediaReceived.
 	tunnel   Relay
 	relayURL string
+	move     transportMove
 }
 
 // isNegotiating reports whether the transport cannot carry one of its streams yet. A client reports a link as
@@ -77,7 +78,14 @@ func (r *Replica) replaceTransport(session *session, attach Attach, resumed bool
 	if len(config.Candidates) > len(endpoint.Candidates) {
 		config.SignUfrag = endpoint.SignUfrag
 	}
+	move := transportMove{Move: table.Move{Group: r.mover.group}}
+	// A relay forwards by the ufrag, which names this node.
+	if move.MayMove = r.config.MovesTransports && attach.Hello.HasCapability(protocol.CapabilityMovingTransport) && config.SignUfrag == nil; move.MayMove {
+		move.FirstSSRC = r.config.Random.Uint32()
+		config.FirstSSRC = new(move.FirstSSRC + table.ReservedSSRCCount)
+	}
 	session.transport = &transport{
+		move:       move,
 		connection: session.connection.id, generation: session.generation, createdAt: r.uptime, negotiator: negotiation.New(config), tunnel: attach.Tunnel,
 	}
 	session.transport.codecs = selectKnownCodecs(attach.Hello.Codecs)
@@ -90,6 +98,7 @@ func (r *Replica) refreshMedia(events []protocol.Event) {
 	if !slices.ContainsFunc(events, changesMedia) {
 		return
 	}
+	r.mover.changedAt, r.tableChanged = r.state.Sequence, true
 	r.assignSyncGroups()
 	r.refreshRanking(events)
 	for _, session := range r.sessions {
@@ -124,7 +133,8 @@ func (r *Replica) refreshSubscriptions(session *session) {
 	r.trackBuffer = r.trackBuffer[:0]
 	for _, track := range r.listSelectedTracks(session) {
 		r.trackBuffer = append(r.trackBuffer, negotiation.Track{
-			ID: track.ID, Codec: codec.GetForTrack(track), IsStereo: track.Kind == protocol.KindScreenAudio, SyncGroup: r.syncGroups[track.ID],
+			ID: track.ID, Codec: codec.GetForTrack(track), IsStereo: track.Kind == protocol.KindScreenAudio,
+			SyncGroup: transport.move.syncGroups.translateGroup(r.syncGroups[track.ID]),
 		})
 	}
 	if slices.Equal(r.trackBuffer, transport.subscriptions) {

@@ -36,6 +36,7 @@ type Negotiator struct {
 	sessionID uint64
 	// These counters are not restored by a rollback.
 	version, lastOfferID, nextMid uint64
+	isPaused                      bool
 	// remoteVersion is the session version of the peer's last applied description.
 	remoteVersion uint64
 	// allocatedCount is how many SSRCs of Config.FirstSSRC's block have been used. expiredSSRCs are those of RenewSSRCs.

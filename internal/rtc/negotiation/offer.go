@@ -26,7 +26,7 @@ type pendingOffer struct {
 
 // createOfferIfNeeded returns nil unless the state is stable and the intent differs from it.
 func (n *Negotiator) createOfferIfNeeded(output *Output) *protocol.Offer {
-	if n.pending != nil || !n.intent.dirty {
+	if n.pending != nil || !n.intent.dirty || n.isPaused {
 		return nil
 	}
 	sections := n.planSections()

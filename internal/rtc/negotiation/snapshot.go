@@ -58,6 +58,12 @@ func (n *Negotiator) GetServerVersion() uint64 {
 	return n.remoteVersion
 }
 
+// SetPaused withholds new offers, which would outdate the last snapshot. After a pause, Negotiate makes the one that is due.
+func (n *Negotiator) SetPaused(isPaused bool) { n.isPaused = isPaused }
+
+// IsPaused returns the last argument of SetPaused.
+func (n *Negotiator) IsPaused() bool { return n.isPaused }
+
 // EncodeSnapshot returns what Restore needs, or nil while an offer is outstanding. It must never be logged or stored.
 func (n *Negotiator) EncodeSnapshot() []byte {
 	if n.pending != nil {

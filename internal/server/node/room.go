@@ -15,6 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/platform/securerand"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/rtc/quality"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -103,11 +104,14 @@ func (d *roomDriver) runReplica() (err error) {
 	d.media.SetDemandHandler(func(transportID uint64, demand protocol.Layers) {
 		d.deliver(replica.LayerDemand{TransportID: transportID, Layers: demand})
 	})
+	d.media.SetInheritanceHandler(func(transports []table.Inheritable) { d.deliver(replica.Inheritables{Transports: transports}) })
+	d.media.SetGrantHandler(func(request table.GrantRequest) { d.deliver(replica.GrantRequest(request)) })
 	config := d.node.config
 	return d.stepUntilStopped(replica.New(replica.Config{
 		Room: d.id.Room, Node: d.node.self.Node, ResumeWindow: config.ResumeWindow, Random: securerand.New(), TryGrantRelay: d.node.relay.tryGrantRelay,
-		Endpoint:      replica.MediaEndpoint{Fingerprint: d.media.Fingerprint(), Candidates: d.media.Candidates(), SignUfrag: d.node.relay.signUfrag},
-		MaxSessionAge: config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "", WebhookFilter: config.getWebhookFilter(),
+		Endpoint:        replica.MediaEndpoint{Fingerprint: d.media.Fingerprint(), Candidates: d.media.Candidates(), SignUfrag: d.node.relay.signUfrag},
+		MovesTransports: config.MovingTransport,
+		MaxSessionAge:   config.MaxSessionAge, ChangeRate: int(config.ChangeRate), Webhooks: config.WebhookURL != "", WebhookFilter: config.getWebhookFilter(),
 	}))
 }
 
@@ -129,6 +133,9 @@ func (d *roomDriver) stepUntilStopped(machine *replica.Replica) error {
 		effects := machine.Step(time.Now(), d.prependStoreStatus(d.takeInputs())...)
 		if effects.Table != nil {
 			d.media.Update(*effects.Table)
+		}
+		if effects.EndedEpoch != 0 {
+			d.media.ReceiveClaim(effects.EndedEpoch)
 		}
 		d.executeEffects(effects)
 		probe.End()

@@ -54,6 +54,7 @@ func (w *world) startClient(roomName, identity string) {
 		Secret: fmt.Sprint("secret-", c.index), Fingerprint: simenv.Fingerprint, Random: w.forkRandom(),
 		Join: protocol.Join{Token: simenv.BuildToken(roomName), AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
 	}
+	config.MovesTransport = w.moving.includesClient(c.index)
 	if c.hasH264() {
 		config.Codecs = []protocol.Codec{protocol.CodecH264}
 	}
@@ -112,6 +113,7 @@ func (c *client) scheduleTimer() {
 }
 
 func (c *client) executeEffect(effect clientstate.Effect) {
+	c.executeMoveEffect(effect)
 	switch effect := effect.(type) {
 	case clientstate.Dial:
 		c.connections = append(c.connections, c.dialHost(effect.Generation, c.world.findHost(effect.URL)))

@@ -18,6 +18,7 @@ type mediaPath struct {
 	simenv.PathMonitor
 	// reportedAt is when the path's owner was last told of a packet.
 	reportedAt time.Duration
+	standby    standbyPath
 }
 
 func (c *client) findPath(transportID uint64) *mediaPath {
@@ -61,17 +62,19 @@ func (r *runningRoom) announceActivation() {
 	activation := protocol.Activation(r.table.Activation)
 	for _, c := range r.node.world.clients {
 		for _, path := range c.paths {
-			if running, _ := c.findServerEnd(path); running == r && c.index%2 == 0 && activation.Epoch != 0 {
+			if running, entry := c.findServerEnd(path); running == r && !entry.IsReplaced && c.index%2 == 0 && activation.Epoch != 0 {
 				c.world.schedule(c.latency/2, func() { c.step(clientstate.Activated{TransportID: path.TransportID, Activation: activation}) })
 			}
 		}
 	}
 }
 
+func (p *mediaPath) matchesEntry(entry table.Transport) bool {
+	return entry.LocalUfrag == p.Remote.Ufrag && entry.RemoteUfrag == p.Local.Ufrag
+}
+
 func (p *mediaPath) findEntry(forwarding table.Table) *table.Transport {
-	index := slices.IndexFunc(forwarding.Transports, func(entry table.Transport) bool {
-		return entry.LocalUfrag == p.Remote.Ufrag && entry.RemoteUfrag == p.Local.Ufrag
-	})
+	index := slices.IndexFunc(forwarding.Transports, func(entry table.Transport) bool { return p.matchesEntry(entry) && !entry.IsPassive })
 	if index < 0 {
 		return nil
 	}
@@ -98,6 +101,7 @@ func (c *client) reportActivity(path *mediaPath) {
 
 func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Input {
 	for _, path := range c.paths {
+		inputs = c.appendStandbyChange(inputs, path)
 		_, entry := c.findServerEnd(path)
 		if entry != nil {
 			c.reportActivity(path)

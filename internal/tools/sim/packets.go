@@ -80,7 +80,7 @@ func (c *client) isDelivered(key flow) bool {
 		return false
 	}
 	c.trackTransportIDs[key.trackID] = paths[index].TransportID
-	running, source := c.findServerEnd(paths[index])
+	running, source := c.findSuccessor(paths[index])
 	isForwarded := func(uplink table.Uplink) bool { return hasTrack(uplink.Stream) && !uplink.Muted }
 	if running == nil || !running.mayForward() || !slices.ContainsFunc(source.Uplinks, isForwarded) {
 		return false
@@ -88,7 +88,7 @@ func (c *client) isDelivered(key flow) bool {
 	subscriber := key.subscriber
 	return slices.ContainsFunc(subscriber.paths, func(path *mediaPath) bool {
 		entry := path.findEntry(running.table)
-		return entry != nil && path.IsConnected && slices.ContainsFunc(entry.Downlinks, hasTrack) && slices.ContainsFunc(path.Receiving, hasTrack) &&
+		return entry != nil && entry.Group == source.Group && path.IsConnected && slices.ContainsFunc(entry.Downlinks, hasTrack) && slices.ContainsFunc(path.Receiving, hasTrack) &&
 			(path.TransportID == subscriber.selection.PrimaryID || subscriber.machine.Roster().AllowsMedia(subscriber.claims.Identity, key.trackID))
 	})
 }

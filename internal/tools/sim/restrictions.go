@@ -114,7 +114,7 @@ func (o *oracle) checkTable(running *runningRoom) {
 
 func (r restriction) checkTable(running *runningRoom) {
 	for _, entry := range running.table.Transports {
-		if c := running.node.connections[replica.ConnectionID(entry.ID)].client; c.claims.Identity == r.Identity {
+		if c := running.node.connections[replica.GetCreatingConnection(entry.ID)].client; c.claims.Identity == r.Identity {
 			c.world.counts["transport checked against a restriction"]++
 			r.checkEntry(c, entry)
 		}

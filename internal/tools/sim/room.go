@@ -33,14 +33,16 @@ type runningRoom struct {
 	knowsFinalization bool
 	// confirmedSequence is the last event in the result of any moderation that this replica has answered.
 	confirmedSequence uint64
+	mirror            roomMirror
 }
 
 func (n *node) startReplica(id cluster.ReplicaID) {
 	running := &runningRoom{node: n, id: id, replica: replica.New(replica.Config{
 		Room: id.Room, Node: n.self.Node, ResumeWindow: resumeWindow, Endpoint: simenv.BuildMediaEndpoint(n.host.mediaAddress), Random: n.world.forkRandom(),
-		ChangeRate: replica.DefaultChangeRate, Webhooks: n.world.hasBackend,
+		ChangeRate: replica.DefaultChangeRate, Webhooks: n.world.hasBackend, MovesTransports: n.world.moving.includesNode(n),
 	})}
 	n.rooms = append(n.rooms, running)
+	running.startMirror()
 	n.startTicker(replica.TickInterval, func() bool {
 		running.step()
 		return !running.stopped
@@ -144,6 +146,7 @@ func (r *runningRoom) installTable(effects replica.Effects) {
 			r.node.world.logf("%s activates %v", r.node.self.Incarnation, r.id)
 			r.node.world.counts["standby activated"]++
 		}
+		r.checkMovedTable(*next)
 		previous := r.table.Activation
 		if r.table = *next; next.Activation != previous {
 			r.announceActivation()

@@ -56,6 +56,8 @@ type world struct {
 	moderationCalls  []*moderationCall
 	// messages is nil in a run without messages.
 	messages *messageOracle
+	// moving is nil in a run without the moving transport.
+	moving *movingSettings
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.

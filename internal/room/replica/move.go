@@ -1,0 +1,336 @@
+package replica
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/room"
+	"github.com/wovenleaf/rsfu/internal/rtc/table"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+// A standby that takes a room over continues either all of the transports that its clients have to the owner, or none.
+// The clients then use their second transports, as clients without protocol.CapabilityMovingTransport always do.
+const (
+	// replacedLifetime is how long a second transport carries copies of the audio after a move. It exceeds the round trip
+	// after which the publishers' packets arrive on the moved one.
+	replacedLifetime = time.Second
+	// The owner claims the room again from minGrantClaimDelay to twice that after the loss of a standby. That spreads the
+	// claims that a lost zone causes, and lets its takeovers go first.
+	minGrantClaimDelay = time.Second
+	// In a planned move the owner pauses its negotiations for ClaimTimeout, at most once per minPauseInterval. The target waits
+	// for settleDelay, in which the mirror delivers the owner's last state, so no client has another one at the move.
+	minPauseInterval = ClaimTimeout + time.Second
+	settleDelay      = 150 * time.Millisecond
+	// moveDelay is how long a client may take to learn of the move. The pause lasts no longer on a replica that is the standby again.
+	moveDelay = 300 * time.Millisecond
+	// grantRequestTimeout ends a table.GrantRequest that the engine has not repeated.
+	grantRequestTimeout = time.Second
+)
+
+// TransitionTransportsMoved tells that a standby has continued its clients' transports. TransitionLinksUsed tells that it
+// could not, although it had a copy of one.
+const (
+	TransitionTransportsMoved TransitionKind = "transports moved"
+	TransitionLinksUsed       TransitionKind = "second links used"
+)
+
+// Reasons of TransitionLinksUsed.
+const (
+	reasonReversible   = "reversible"
+	reasonNoCapability = "no_capability"
+	reasonNoGrant      = "no_grant"
+	reasonUnconfirmed  = "unconfirmed"
+)
+
+// GrantRequest is the Input that carries a table.GrantRequest.
+type GrantRequest table.GrantRequest
+
+// mover is a replica's state of the moving transport.
+type mover struct {
+	inheritances inheritances
+	// group is the table.Move.Group of new transports.
+	group uint32
+	// claimAt is when the owner claims the room again, if a request for that is as recent as grantRequestTimeout.
+	claimAt, claimRequestedAt time.Duration
+	// pausedUntil ends the owner's pause, and nextPauseAt allows the next one.
+	pausedUntil, nextPauseAt time.Duration
+	// changedAt is table.Table.ChangedAt.
+	changedAt uint64
+}
+
+// transportMove is a transport's state of the same.
+type transportMove struct {
+	table.Move
+	// signalingVersion is the server version of Signaling.
+	signalingVersion uint64
+	// movable is the last protocol.Ping.Movable, and continuedID the last id that the link's heartbeats have offered.
+	movable     protocol.TransportVersion
+	continuedID uint64
+	// heldOffer is the client's offer during a pause.
+	heldOffer *protocol.Offer
+
+	// The remaining fields belong to an inherited transport.
+
+	// replacedGeneration is the id of the second transport until the client has sent Moved, and then 0. welcomesReplaced
+	// tells that the connection's Hello has named it.
+	replacedGeneration uint64
+	welcomesReplaced   bool
+	// replaced is that transport until replacedUntil.
+	replaced      *transport
+	replacedUntil time.Duration
+	syncGroups    syncGroupTranslation
+}
+
+func (m *transportMove) isUnconfirmed() bool { return m.replacedGeneration != 0 }
+
+// recordEvents precedes the replacement of previous by next. events are those of next that are known.
+func (m *mover) recordEvents(previous, next room.State, events []protocol.Event) {
+	if previous.Sequence == 0 || previous.Sequence == next.Sequence {
+		return
+	}
+	index := slices.IndexFunc(events, func(event protocol.Event) bool { return event.Sequence == previous.Sequence+1 })
+	if index < 0 || slices.ContainsFunc(events[index:], changesMedia) {
+		m.changedAt = next.Sequence
+	}
+}
+
+// findObstacle returns why the room's transports cannot move out of epoch, or "".
+func (m *mover) findObstacle(sessions []*session, epoch int64) (reason string) {
+	for _, session := range sessions {
+		switch link, found := session.transport, m.inheritances.findInheritance(session, epoch); {
+		case link == nil || !link.hasStreams:
+		case !link.move.MayMove:
+			return reasonNoCapability
+		case found == nil:
+			reason = reasonNoGrant
+		case !found.isConfirmedBy(link.move.movable) && reason == "":
+			reason = reasonUnconfirmed
+		}
+	}
+	return reason
+}
+
+// awaitsConfirmations reports whether a planned claim should wait, because every client expects to move and one may not be able to yet.
+func (r *Replica) awaitsConfirmations() bool {
+	isExpected := false
+	for _, session := range r.sessions {
+		if t := session.transport; t != nil && t.hasStreams {
+			if isExpected = t.move.movable.TransportID != 0; !isExpected {
+				return false
+			}
+		}
+	}
+	isSettled := r.uptime < r.mergesOffersAt && r.uptime >= r.mergesOffersAt-ClaimTimeout+settleDelay
+	return isExpected && !r.isActive() && (!isSettled || r.mover.findObstacle(r.sessions, r.position.Epoch) != "")
+}
+
+// pauseNegotiations keeps the state of the owner's transports until the target of a planned move has continued them.
+func (r *Replica) pauseNegotiations() {
+	if m := &r.mover; r.uptime >= m.nextPauseAt {
+		m.pausedUntil, m.nextPauseAt = r.uptime+ClaimTimeout, r.uptime+minPauseInterval
+		for _, session := range r.sessions {
+			// A transport without an exchange is in no mirror.
+			if t := session.transport; t != nil && t.move.MayMove && t.entry != nil {
+				t.negotiator.SetPaused(true)
+			}
+		}
+	}
+}
+
+// resumeNegotiationIfDue ends the pause of the session's transport.
+func (r *Replica) resumeNegotiationIfDue(session *session) {
+	t := session.transport
+	if !t.negotiator.IsPaused() || r.uptime < r.mover.pausedUntil || session.connection == nil {
+		return
+	}
+	t.negotiator.SetPaused(false)
+	if t.requestOffer(r.uptime); t.move.heldOffer != nil {
+		held := t.move.heldOffer
+		t.move.heldOffer = nil
+		r.handleNegotiation(session, protocol.Negotiation{Offer: held})
+	}
+}
+
+// moveTransports precedes the activation that ends the forwarding of the owner of epoch. A move cannot be reversed, so
+// none happens if mayYield is set.
+func (r *Replica) moveTransports(epoch int64, mayYield bool) {
+	m := &r.mover
+	if m.pausedUntil = 0; len(m.inheritances) == 0 {
+		return
+	}
+	defer func() { m.inheritances = nil }()
+	reason := m.findObstacle(r.sessions, epoch)
+	if mayYield {
+		reason = reasonReversible
+	}
+	if reason != "" {
+		r.addTransition(Transition{Kind: TransitionLinksUsed, Reason: reason})
+		return
+	}
+	m.group++
+	r.addTransition(Transition{Kind: TransitionTransportsMoved})
+	for _, session := range r.sessions {
+		if found := m.inheritances.findInheritance(session, epoch); found != nil && found.isConfirmedBy(session.transport.move.movable) {
+			r.inheritTransport(session, found)
+		} else if link := session.transport; link != nil {
+			link.move.Group, link.entry = m.group, nil
+		}
+	}
+}
+
+func (r *Replica) inheritTransport(session *session, inherited *inheritance) {
+	link := session.transport
+	moved := inherited.buildTransport(link)
+	moved.move.Group, moved.move.replacedGeneration = r.mover.group, link.generation
+	moved.move.replaced, moved.move.replacedUntil = link, r.uptime+replacedLifetime
+	moved.move.syncGroups = newSyncGroupTranslation(moved.negotiator.ListSentTracks(), r.syncGroups)
+	moved.subscriptions = moved.negotiator.ListSentTracks()
+	link.move.IsReplaced, session.transport = true, moved
+	r.refreshSubscriptions(session)
+	r.sendMove(session)
+}
+
+func (t *transport) getVersion() protocol.TransportVersion {
+	return protocol.TransportVersion{TransportID: t.generation, Version: t.negotiator.GetServerVersion()}
+}
+
+func (r *Replica) sendMove(session *session) {
+	r.sendToSession(session, protocol.ServerMessage{Move: new(session.transport.getVersion())})
+}
+
+// handleMoved starts the negotiation on an inherited transport.
+func (r *Replica) handleMoved(session *session, moved protocol.TransportVersion) {
+	if t := session.transport; t.move.isUnconfirmed() && moved == t.getVersion() {
+		t.move.replacedGeneration, session.connection.repliedOfferID = 0, 0
+		t.negotiator.SetIntent(t.subscriptions)
+		r.applyNegotiation(session, t.negotiator.Resend())
+	}
+}
+
+func (r *Replica) handleVote(session *session, vote protocol.Ballot) {
+	if t := session.transport; t.move.MayMove && vote.TransportID == t.generation && vote.Number != t.move.Vote {
+		t.move.Vote, r.tableChanged = vote.Number, true
+	}
+}
+
+// getWelcomedID returns protocol.Welcome.TransportID.
+func (t *transport) getWelcomedID() uint64 {
+	if t.move.isUnconfirmed() && t.move.welcomesReplaced {
+		return t.move.replacedGeneration
+	}
+	return t.generation
+}
+
+// describeContinuation returns protocol.Heartbeat.Continues.
+func (r *Replica) describeContinuation(session *session) *protocol.Continuation {
+	found := r.mover.inheritances.findInheritance(session, r.position.Epoch)
+	if found == nil {
+		return nil
+	}
+	continuation := &protocol.Continuation{TransportID: found.header.Generation}
+	for _, candidate := range r.config.Endpoint.Candidates {
+		continuation.Candidates = append(continuation.Candidates, candidate.String())
+	}
+	return continuation
+}
+
+// advanceMove runs the timers of the session's transport.
+func (r *Replica) advanceMove(session *session) {
+	if session.transport == nil || !session.transport.move.MayMove {
+		return
+	}
+	move := &session.transport.move
+	if move.replaced != nil && r.uptime >= move.replacedUntil {
+		move.replaced, r.tableChanged = nil, true
+	}
+	var continuedID uint64
+	if found := r.mover.inheritances.findInheritance(session, r.position.Epoch); found != nil {
+		continuedID = found.header.Generation
+	}
+	if continuedID != move.continuedID {
+		if move.continuedID != 0 {
+			move.movable.Version = 0 // The engine has forgotten the client's address.
+		}
+		move.continuedID, r.tableChanged = continuedID, true
+		r.sendHeartbeat(session, protocol.Heartbeat{})
+	}
+	r.resumeNegotiationIfDue(session)
+}
+
+func (input GrantRequest) applyTo(r *Replica) {
+	index := slices.IndexFunc(r.sessions, func(session *session) bool {
+		return session.transport != nil && uint64(session.transport.connection) == input.TransportID
+	})
+	if index < 0 || r.isStopped {
+		return
+	}
+	session := r.sessions[index]
+	if input.HasFailed {
+		r.abandonTransport(session)
+		return
+	}
+	if t := session.transport; t.negotiator.RenewSSRCs(input.SSRCs) {
+		t.requestOffer(r.uptime)
+	}
+	if input.Ballot != 0 {
+		r.sendToSession(session, protocol.ServerMessage{Ballot: &protocol.Ballot{TransportID: session.transport.generation, Number: input.Ballot}})
+	}
+	if input.NeedsClaim && r.writer != nil {
+		r.requestGrantClaim()
+	}
+}
+
+// abandonTransport ends a transport whose indexes belong to another replica. Only that of an active replica is in use.
+func (r *Replica) abandonTransport(session *session) {
+	if r.isActive() {
+		r.discardTransport(session, string(protocol.CodeTransportFailed), errors.New("the previous owner's transport could not be continued"))
+		return
+	}
+	session.transport, r.tableChanged = nil, true
+	r.closeConnection(session, protocol.Errorf(protocol.CodeTransportFailed, "another node may have continued the transport"))
+}
+
+// requestGrantClaim starts a new epoch, which gives this replica the indexes that a lost standby has not used.
+func (r *Replica) requestGrantClaim() {
+	m, w := &r.mover, r.writer
+	if m.claimAt == 0 || r.uptime-m.claimRequestedAt > grantRequestTimeout {
+		m.claimAt = r.uptime + minGrantClaimDelay + time.Duration(r.config.Random.Int64N(int64(minGrantClaimDelay)))
+	}
+	if m.claimRequestedAt = r.uptime; r.uptime >= m.claimAt && !w.status.Degraded && w.handover.target == nil {
+		m.claimAt, r.effects.NeedsReclaim = 0, true
+	}
+}
+
+// appendMoveEntries appends the session's passive or replaced entry, if it has one.
+func (r *Replica) appendMoveEntries(entries []table.Transport, session *session) []table.Transport {
+	t := session.transport
+	if found := r.mover.inheritances.findInheritance(session, r.position.Epoch); found != nil {
+		if entry := found.buildTransport(t).buildEmptyEntry(); entry != nil {
+			entry.IsPassive = true
+			entries = append(entries, *entry)
+		}
+	}
+	if replaced := t.move.replaced; replaced != nil {
+		replaced.subscriptions = t.subscriptions
+		if entry := r.buildTableEntry(session, replaced); entry != nil {
+			entry.Uplinks = slices.DeleteFunc(entry.Uplinks, table.Uplink.IsVideo)
+			entry.Downlinks = slices.DeleteFunc(slices.Clone(entry.Downlinks), table.Stream.IsVideo)
+			entries = append(entries, *entry)
+		}
+	}
+	return entries
+}
+
+// refreshSignaling keeps table.Move.Signaling current while the replica owns the room.
+func (r *Replica) refreshSignaling(session *session) {
+	t := session.transport
+	if !t.move.MayMove || r.writer == nil {
+		return
+	}
+	isStable, version := t.negotiator.PendingOfferID() == 0, t.negotiator.GetServerVersion()
+	if isStable != (t.move.Signaling != nil) || isStable && version != t.move.signalingVersion {
+		t.move.Signaling, t.move.signalingVersion = encodeSignaling(session), version
+	}
+}
