@@ -37,11 +37,13 @@ func TestLaterBuildHasHigherVersion(t *testing.T) {
 }
 
 func TestBrowserSDKHasTheSameVersion(t *testing.T) {
-	data, err := os.ReadFile("../../../web/package.json")
-	require.NoError(t, err)
-	var manifest struct {
-		Version string `json:"version"`
+	for _, name := range []string{"package.json", "web/package.json"} {
+		data, err := os.ReadFile("../../../" + name)
+		require.NoError(t, err)
+		var manifest struct {
+			Version string `json:"version"`
+		}
+		require.NoError(t, json.Unmarshal(data, &manifest))
+		assert.Equal(t, number, "v"+manifest.Version, name)
 	}
-	require.NoError(t, json.Unmarshal(data, &manifest))
-	assert.Equal(t, number, "v"+manifest.Version)
 }
