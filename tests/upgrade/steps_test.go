@@ -15,7 +15,7 @@ import (
 
 // runDocumentedStoreWait runs the manual's wait_for_store with binary, which its steps have just installed.
 func runDocumentedStoreWait(t *testing.T, c *localcluster.Cluster, binary string) {
-	manual, err := os.ReadFile("../../docs/deployment.md")
+	manual, err := os.ReadFile("../../docs/guides/upgrade.md")
 	require.NoError(t, err)
 	replacements := []string{"--tls-directory /etc/rsfu/tls", "", "rsfu store-status", binary + " store-status"}
 	for index := range 3 {
