@@ -149,6 +149,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [The whole peak: 60 nodes and 45,000 participants](decisions/peak.md). **Superseded** by [the runs with real media](decisions/peak-runs.md)
 - [The comparison with mediasoup, and the fixed costs](decisions/mediasoup-comparison.md)
 - [Browsers beside LiveKit](decisions/browsers-beside-livekit.md)
+- [The figures of the releases without replicas](decisions/figures-of-0.1.0.md). **Superseded** by [the current ones](../docs/performance.md)
 - [The baseline](decisions/baseline.md)
 
 ## Bugs

@@ -6,7 +6,7 @@ exactly-once requests. Four things stood in the way of using it:
 
 - Every event went to every participant, and clients require a gapless sequence.
 - The log is trimmed every 32 commits, and a claim reads all that is left of it. A history in the log would slow every takeover.
-- etcd's compaction scans every live key. With 288,000 keys it has fallen behind ([released rooms](../../docs/performance.md#a-store-with-closed-rooms)). The peak sends 750 messages a second, or 2.7 million an hour.
+- etcd's compaction scans every live key. With 288,000 keys it has fallen behind ([released rooms](figures-of-0.1.0.md#a-store-with-closed-rooms)). The peak sends 750 messages a second, or 2.7 million an hour.
 - A ban shares the room's queue and its batches with whoever floods it.
 
 All times below come from `go run ./bench/messages` on 3 cores of a 32-core machine whose load average was 55 to 95. The 40 clients, 3 nodes and 3 store members shared those cores.
