@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/wovenleaf/rsfu/client"
@@ -71,14 +70,7 @@ func (b *benchmark) measureAttributes(ctx context.Context) error {
 	if err := c.measureJoins(ctx, "join with all attributes at their limits"); err != nil {
 		return err
 	}
-	floodContext, stopFlood := context.WithCancel(ctx)
-	var senders sync.WaitGroup
-	defer senders.Wait()
-	defer stopFlood()
-	for range protocol.MaxPendingRequests {
-		senders.Go(func() { sendLargestChanges(floodContext, c.sessions[0]) })
-	}
-	return c.measureBans(ctx, "ban beside a flood of attribute changes")
+	return c.measureBansInFlood(ctx, "ban beside a flood of attribute changes", sendLargestChanges)
 }
 
 // measureChanges sends each change through the Go SDK, and then through the admin API, at the pace that the backend's rate allows.

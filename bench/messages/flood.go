@@ -26,14 +26,19 @@ func (b *benchmark) measureFlood(ctx context.Context) error {
 	if err := c.measureBans(ctx, "ban in a silent class"); err != nil {
 		return err
 	}
+	return c.measureBansInFlood(ctx, "ban beside a flood", sendLargestMessages)
+}
+
+// measureBansInFlood times bans while one participant runs sendRequests for each request that it may have pending.
+func (c *class) measureBansInFlood(ctx context.Context, label string, sendRequests func(context.Context, *client.Session)) error {
 	floodContext, stopFlood := context.WithCancel(ctx)
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	defer stopFlood()
 	for range protocol.MaxPendingRequests {
-		senders.Go(func() { sendLargestMessages(floodContext, c.sessions[0]) })
+		senders.Go(func() { sendRequests(floodContext, c.sessions[0]) })
 	}
-	return c.measureBans(ctx, "ban beside a flood")
+	return c.measureBans(ctx, label)
 }
 
 // sendLargestMessages sends each message as soon as the previous one is accepted or rejected.

@@ -7,9 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"os/exec"
 	"os/signal"
-	"path/filepath"
 	"syscall"
 	"time"
 
@@ -53,9 +51,8 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) error {
 	}
 	defer os.RemoveAll(directory)
 	if o.Binary == "" {
-		o.Binary = filepath.Join(directory, "rsfu")
-		if text, err := exec.CommandContext(ctx, "go", "build", "-o", o.Binary, "github.com/wovenleaf/rsfu/cmd/rsfu").CombinedOutput(); err != nil {
-			return fmt.Errorf("build rsfu, because --binary is not set: %w\n%s", err, text)
+		if o.Binary, err = localcluster.BuildBinary(ctx, directory); err != nil {
+			return fmt.Errorf("--binary is not set: %w", err)
 		}
 	}
 	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: o.Binary, Directory: directory, NodeCount: 3, StoreMemberCount: 1})

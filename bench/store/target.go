@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -63,10 +61,8 @@ func (t *targetStore) startMembers(ctx context.Context, o options) error {
 	t.cleanups = append(t.cleanups, func() { os.RemoveAll(directory) })
 	config := localcluster.Config{Binary: o.Binary, Directory: directory, StoreMemberCount: memberCount, MemberTLSDirectory: o.TLSDirectory}
 	if o.Binary == "" {
-		config.Binary = filepath.Join(directory, "rsfu")
-		output, err := exec.CommandContext(ctx, "go", "build", "-o", config.Binary, "github.com/wovenleaf/rsfu/cmd/rsfu").CombinedOutput()
-		if err != nil {
-			return fmt.Errorf("build rsfu, because --binary is not set: %w\n%s", err, output)
+		if config.Binary, err = localcluster.BuildBinary(ctx, directory); err != nil {
+			return fmt.Errorf("--binary is not set: %w", err)
 		}
 	}
 	if o.FsyncDelay > 0 {
