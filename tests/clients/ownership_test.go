@@ -64,8 +64,8 @@ func TestStaleOwnerAcknowledgesNoTrackChange(t *testing.T) {
 
 func TestOwnerPausedPastItsTimersEndsNoSession(t *testing.T) {
 	c := startCluster(t, "--resume-window", "2s")
-	tutor, absentee := c.joinParticipant("tutor"), c.joinParticipant("absentee")
-	c.continueStaleOwner(tutor, absentee.Close, func() {
+	tutor, offlineStudent := c.joinParticipant("tutor"), c.joinParticipant("offline")
+	c.continueStaleOwner(tutor, offlineStudent.Close, func() {
 		waitUntil(t, "the new owner expires the absent session", func() bool { return len(tutor.Participants()) == 1 })
 	})
 	expected := c.readRoom()
@@ -78,7 +78,7 @@ func TestOwnerPausedPastItsTimersEndsNoSession(t *testing.T) {
 	assert.Equal(t, expected, c.readRoom())
 	tutor.WaitForCall(tutor.SetMuted(tutor.microphone.ID(), true))
 	assert.Equal(t, tutor.Participants(), c.readRoom().State.Participants())
-	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, tutor.listEventTypes("absentee"))
+	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, tutor.listEventTypes("offline"))
 }
 
 func TestFirstJoinsThroughEveryNodeGiveOneHistory(t *testing.T) {

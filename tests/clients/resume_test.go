@@ -96,15 +96,17 @@ func TestJoinWithLostReplyGivesOneParticipant(t *testing.T) {
 
 func TestRosterCatchesUpWithChangesDuringAnAbsence(t *testing.T) {
 	c := startCluster(t)
-	absentee, leaver := c.joinParticipant("absentee"), c.joinParticipant("leaver")
-	reconnect := absentee.disconnect()
+	offlineStudent, leaver := c.joinParticipant("offline"), c.joinParticipant("leaver")
+	reconnect := offlineStudent.disconnect()
 	require.NoError(t, leaver.Leave(newContext(t)))
 	lateJoiner := c.joinParticipant("newcomer")
 	reconnect()
 
-	absentee.waitForMediaFrom(lateJoiner)
-	waitUntil(t, "the rosters agree", func() bool { return reflect.DeepEqual(absentee.Participants(), c.readRoom().State.Participants()) })
-	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, absentee.listEventTypes("leaver"))
+	offlineStudent.waitForMediaFrom(lateJoiner)
+	waitUntil(t, "the rosters agree", func() bool {
+		return reflect.DeepEqual(offlineStudent.Participants(), c.readRoom().State.Participants())
+	})
+	assert.Equal(t, []protocol.EventType{protocol.EventJoined, protocol.EventLeft}, offlineStudent.listEventTypes("leaver"))
 }
 
 func TestNewOwnerDiesDuringTheResume(t *testing.T) {

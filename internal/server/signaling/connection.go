@@ -41,8 +41,8 @@ type connection struct {
 	// ctx ends when the connection has closed, and abort closes it without a handshake.
 	ctx   context.Context
 	abort func()
-	// relay is set if the request had an early hello. secret and generation are set before the Hello is routed.
-	relay      *earlyRelay
+	// early is set if the request had an early hello. secret and generation are set before the Hello is routed.
+	early      *earlyEndpoint
 	secret     string
 	generation uint64
 	acceptedAt time.Time

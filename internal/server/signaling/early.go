@@ -16,17 +16,17 @@ import (
 // and the events and outcomes of a short absence.
 const maxSealedBytes = 16 << 10
 
-// endpoint is what a replica.ConnectionID stands for: a connection or an earlyRelay.
+// endpoint is what a replica.ConnectionID stands for: a connection or an earlyEndpoint.
 type endpoint interface {
 	enqueue(*outboundMessage)
 	bind(deliver func(replica.Input)) (open bool)
 	confirmReceipt()
 }
 
-// earlyRelay is the connection of an early hello, as its receiver sees it. Whoever has read the request in a
+// earlyEndpoint is the connection of an early hello, as its receiver sees it. Whoever has read the request in a
 // proxy's log can present it too, so its members get only encrypted replies and deliver nothing, until one of
 // them confirms the early hello with the plain one. That member then is the connection.
-type earlyRelay struct {
+type earlyEndpoint struct {
 	server *Server
 	id     replica.ConnectionID
 	key    protocol.EarlyKey
@@ -46,180 +46,180 @@ type earlyRelay struct {
 	hasExpired       bool
 }
 
-// acceptEarlyHello returns the relay of the early hello in request, which it routes if it is new. It returns
+// acceptEarlyHello returns the endpoint of the early hello in request, which it routes if it is new. It returns
 // nil if the connection must start with a plain hello.
-func (s *Server) acceptEarlyHello(request *http.Request) *earlyRelay {
-	early, found := protocol.FindEarlyHello(request.Header.Get("Sec-WebSocket-Protocol"))
+func (s *Server) acceptEarlyHello(request *http.Request) *earlyEndpoint {
+	sealed, found := protocol.FindEarlyHello(request.Header.Get("Sec-WebSocket-Protocol"))
 	if !found {
 		return nil
 	}
-	issued := s.tickets.findTicket(early.KeyID)
+	issued := s.tickets.findTicket(sealed.KeyID)
 	if issued == nil {
 		return nil
 	}
-	hello, err := issued.key.OpenHello(early)
+	hello, err := issued.key.OpenHello(sealed)
 	if err != nil || s.config.StoreID.checkHello(&hello) != nil {
 		return nil
 	}
 	isNew := false
-	relay := s.tickets.redeemTicket(issued, hello.Generation, func() *earlyRelay {
+	early := s.tickets.redeemTicket(issued, hello.Generation, func() *earlyEndpoint {
 		isNew = true
-		return s.openRelay(issued.key, &hello)
+		return s.openEarlyEndpoint(issued.key, &hello)
 	})
 	if isNew {
 		s.earlyHelloCount.Add(1)
-		s.config.Route(cluster.Route{Room: relay.room, Attach: replica.Attach{Connection: relay.id, Hello: hello}})
-		time.AfterFunc(helloTimeout, relay.expire)
+		s.config.Route(cluster.Route{Room: early.room, Attach: replica.Attach{Connection: early.id, Hello: hello}})
+		time.AfterFunc(helloTimeout, early.expire)
 	}
-	if relay == nil || !relay.reserveMember() {
+	if early == nil || !early.reserveMember() {
 		return nil
 	}
-	return relay
+	return early
 }
 
-func (s *Server) openRelay(key protocol.EarlyKey, hello *protocol.Hello) *earlyRelay {
+func (s *Server) openEarlyEndpoint(key protocol.EarlyKey, hello *protocol.Hello) *earlyEndpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastID++
-	relay := &earlyRelay{server: s, id: s.lastID, key: key, room: hello.Resume.Room, secret: hello.Secret, generation: hello.Generation}
-	s.relays[relay.id] = relay
-	return relay
+	early := &earlyEndpoint{server: s, id: s.lastID, key: key, room: hello.Resume.Room, secret: hello.Secret, generation: hello.Generation}
+	s.earlyEndpoints[early.id] = early
+	return early
 }
 
 // routeHello routes the first Hello of connection, unless it confirms an early one. It returns the route by which
 // the receiver knows the connection.
 func (s *Server) routeHello(route cluster.Route, connection *connection) (cluster.Route, error) {
-	hello, relay := &route.Attach.Hello, connection.relay
+	hello, early := &route.Attach.Hello, connection.early
 	connection.secret, connection.generation = hello.Secret, hello.Generation
-	if relay == nil {
+	if early == nil {
 		s.config.Route(route)
 		return route, nil
 	}
-	if subtle.ConstantTimeCompare([]byte(hello.Secret), []byte(relay.secret)) != 1 || hello.Generation != relay.generation || !relay.confirm(connection) {
+	if subtle.ConstantTimeCompare([]byte(hello.Secret), []byte(early.secret)) != 1 || hello.Generation != early.generation || !early.confirm(connection) {
 		return route, protocol.Errorf(protocol.CodeRetry, "hello of generation %d does not confirm a pending early hello", hello.Generation)
 	}
-	s.tickets.issueTicket(connection.ctx, relay.key, relay.generation)
-	context.AfterFunc(connection.ctx, relay.unregister)
-	route.Room, route.Attach.Connection = relay.room, relay.id
+	s.tickets.issueTicket(connection.ctx, early.key, early.generation)
+	context.AfterFunc(connection.ctx, early.unregister)
+	route.Room, route.Attach.Connection = early.room, early.id
 	return route, nil
 }
 
-func (r *earlyRelay) reserveMember() (isReserved bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.reservedCount++
-	return r.reservedCount <= protocol.MaxEarlyConnections && r.confirmed == nil && !r.hasExpired
+func (e *earlyEndpoint) reserveMember() (isReserved bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.reservedCount++
+	return e.reservedCount <= protocol.MaxEarlyConnections && e.confirmed == nil && !e.hasExpired
 }
 
-func (r *earlyRelay) addMember(member *connection) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	member.relay = r
-	if r.confirmed != nil || r.hasExpired {
+func (e *earlyEndpoint) addMember(member *connection) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	member.early = e
+	if e.confirmed != nil || e.hasExpired {
 		member.abort()
 		return
 	}
-	r.members = append(r.members, member)
-	for _, message := range r.sealed {
+	e.members = append(e.members, member)
+	for _, message := range e.sealed {
 		member.enqueue(message)
 	}
 }
 
 // confirm makes member the connection, and closes the other members.
-func (r *earlyRelay) confirm(member *connection) (isConfirmed bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.confirmed != nil || r.hasExpired {
+func (e *earlyEndpoint) confirm(member *connection) (isConfirmed bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.confirmed != nil || e.hasExpired {
 		return false
 	}
-	r.confirmed = member
-	member.bind(r.deliver)
+	e.confirmed = member
+	member.bind(e.deliver)
 	member.confirmReceipt() // Nobody holds the plain hello.
-	for _, message := range r.withheld {
+	for _, message := range e.withheld {
 		member.enqueue(message)
 	}
-	r.closeOtherMembers()
+	e.closeOtherMembers()
 	return true
 }
 
-// expire ends a relay that is not confirmed, as the close of a connection would.
-func (r *earlyRelay) expire() {
-	r.mutex.Lock()
-	r.hasExpired = r.confirmed == nil
-	hasExpired, deliver := r.hasExpired, r.deliver
-	r.closeOtherMembers()
-	r.mutex.Unlock()
+// expire ends an earlyEndpoint that is not confirmed, as the close of a connection would.
+func (e *earlyEndpoint) expire() {
+	e.mutex.Lock()
+	e.hasExpired = e.confirmed == nil
+	hasExpired, deliver := e.hasExpired, e.deliver
+	e.closeOtherMembers()
+	e.mutex.Unlock()
 	if !hasExpired {
 		return
 	}
-	r.unregister()
+	e.unregister()
 	if deliver != nil {
-		deliver(replica.Detach{Connection: r.id})
+		deliver(replica.Detach{Connection: e.id})
 	} else {
-		r.server.config.Route(cluster.Disconnect{Room: r.room, Connection: r.id})
+		e.server.config.Route(cluster.Disconnect{Room: e.room, Connection: e.id})
 	}
 }
 
 // closeOtherMembers requires the mutex.
-func (r *earlyRelay) closeOtherMembers() {
-	for _, member := range r.members {
-		if member != r.confirmed {
+func (e *earlyEndpoint) closeOtherMembers() {
+	for _, member := range e.members {
+		if member != e.confirmed {
 			member.abort()
 		}
 	}
-	r.members, r.sealed, r.withheld = nil, nil, nil
+	e.members, e.sealed, e.withheld = nil, nil, nil
 }
 
-func (r *earlyRelay) unregister() {
-	r.server.mutex.Lock()
-	defer r.server.mutex.Unlock()
-	delete(r.server.relays, r.id)
+func (e *earlyEndpoint) unregister() {
+	e.server.mutex.Lock()
+	defer e.server.mutex.Unlock()
+	delete(e.server.earlyEndpoints, e.id)
 }
 
-func (r *earlyRelay) enqueue(message *outboundMessage) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+func (e *earlyEndpoint) enqueue(message *outboundMessage) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	switch {
-	case r.confirmed != nil:
-		r.confirmed.enqueue(message)
-	case r.hasExpired || len(r.withheld) > maxQueuedMessages:
+	case e.confirmed != nil:
+		e.confirmed.enqueue(message)
+	case e.hasExpired || len(e.withheld) > maxQueuedMessages:
 		// The member that confirms would overflow.
-		r.hasExpired = true
-	case len(r.withheld) > 0 || !r.sendSealed(message.ServerMessage):
-		r.withheld = append(r.withheld, message)
+		e.hasExpired = true
+	case len(e.withheld) > 0 || !e.sendSealed(message.ServerMessage):
+		e.withheld = append(e.withheld, message)
 	}
 }
 
 // sendSealed sends message to all members, unless it exceeds maxSealedBytes. The first one is always sent,
 // because the client waits for it. The caller holds the mutex.
-func (r *earlyRelay) sendSealed(message protocol.ServerMessage) (isSent bool) {
+func (e *earlyEndpoint) sendSealed(message protocol.ServerMessage) (isSent bool) {
 	sealed := newOutboundMessage(message)
-	sealed.key = &r.key
+	sealed.key = &e.key
 	frame, _ := sealed.getFrame(false) // The writer gets the same error.
-	if r.sealedBytes += len(frame); r.sealedBytes > maxSealedBytes && len(r.sealed) > 0 {
+	if e.sealedBytes += len(frame); e.sealedBytes > maxSealedBytes && len(e.sealed) > 0 {
 		return false
 	}
-	r.sealed = append(r.sealed, sealed)
-	for _, member := range r.members {
+	e.sealed = append(e.sealed, sealed)
+	for _, member := range e.members {
 		member.enqueue(sealed)
 	}
 	return true
 }
 
-func (r *earlyRelay) bind(deliver func(replica.Input)) (open bool) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.confirmed != nil {
-		return r.confirmed.bind(deliver)
+func (e *earlyEndpoint) bind(deliver func(replica.Input)) (open bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.confirmed != nil {
+		return e.confirmed.bind(deliver)
 	}
-	r.deliver = deliver
-	return !r.hasExpired
+	e.deliver = deliver
+	return !e.hasExpired
 }
 
-func (r *earlyRelay) confirmReceipt() {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.confirmed != nil {
-		r.confirmed.confirmReceipt()
+func (e *earlyEndpoint) confirmReceipt() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.confirmed != nil {
+		e.confirmed.confirmReceipt()
 	}
 }

@@ -71,7 +71,7 @@ func (f *fixture) writeHello(hello protocol.Hello) {
 	require.NoError(f.t, wsjson.Write(f.ctx, f.socket, protocol.ClientMessage{Hello: &hello}))
 }
 
-// welcomeEarlyHello returns the first member of a relay, which has read the welcome.
+// welcomeEarlyHello returns the first member of an earlyEndpoint, which has read the welcome.
 func (f *fixture) welcomeEarlyHello(sealed string) (member *fixture, id replica.ConnectionID) {
 	member = f.dialEarly(sealed, protocol.EarlySubprotocol)
 	route := receiveInput[cluster.Route](f)

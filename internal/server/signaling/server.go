@@ -59,10 +59,10 @@ type Server struct {
 
 	tickets ticketTable
 
-	mutex       sync.RWMutex
-	lastID      replica.ConnectionID
-	connections map[replica.ConnectionID]*connection
-	relays      map[replica.ConnectionID]*earlyRelay
+	mutex          sync.RWMutex
+	lastID         replica.ConnectionID
+	connections    map[replica.ConnectionID]*connection
+	earlyEndpoints map[replica.ConnectionID]*earlyEndpoint
 }
 
 // Stats are the counters of a Server.
@@ -85,7 +85,7 @@ func NewServer(config Config) *Server {
 	}
 	return &Server{
 		budget: newBudget(cmp.Or(config.BufferLimits, DefaultBufferLimits)),
-		config: config, connections: map[replica.ConnectionID]*connection{}, relays: map[replica.ConnectionID]*earlyRelay{},
+		config: config, connections: map[replica.ConnectionID]*connection{}, earlyEndpoints: map[replica.ConnectionID]*earlyEndpoint{},
 		tcpLimiter: admission.NewLimiter(config.Limits), webSocketLimiter: admission.NewLimiter(config.Limits),
 	}
 }
@@ -96,7 +96,7 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	if permit == nil {
 		return
 	}
-	socket, relay := s.upgradeRequest(response, request)
+	socket, early := s.upgradeRequest(response, request)
 	if socket == nil {
 		s.refusedUpgradeCount.Add(1)
 		permit.Release()
@@ -106,8 +106,8 @@ func (s *Server) ServeHTTP(response http.ResponseWriter, request *http.Request) 
 	connection := newConnection(socket, permit, s.budget)
 	connection.acceptedAt, connection.source = acceptedAt, s.config.TrustedProxies.findSource(request.RemoteAddr, request.Header)
 	id := s.registerConnection(connection)
-	if relay != nil {
-		relay.addMember(connection)
+	if early != nil {
+		early.addMember(connection)
 	}
 	// Returning releases the request, the HTTP server's buffers and the stack of the TLS handshake.
 	go s.readMessages(id, connection)
@@ -129,14 +129,14 @@ func (s *Server) registerConnection(connection *connection) replica.ConnectionID
 	return id
 }
 
-// upgradeRequest returns a nil socket after it has refused the request, and a relay for an early hello.
-func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Request) (*socket, *earlyRelay) {
+// upgradeRequest returns a nil socket after it has refused the request, and an earlyEndpoint for an early hello.
+func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Request) (*socket, *earlyEndpoint) {
 	if origin := request.Header.Get("Origin"); !isOriginAllowed(origin, s.config.AllowedOrigins) {
 		http.Error(response, fmt.Sprintf("origin %.300q is not in allowed-origins", origin), http.StatusForbidden)
 		return nil, nil
 	}
-	relay, subprotocol := s.acceptEarlyHello(request), protocol.Subprotocol
-	if relay != nil {
+	early, subprotocol := s.acceptEarlyHello(request), protocol.Subprotocol
+	if early != nil {
 		subprotocol = protocol.EarlySubprotocol
 	}
 	socket, err := acceptSocket(response, request, subprotocol)
@@ -145,7 +145,7 @@ func (s *Server) upgradeRequest(response http.ResponseWriter, request *http.Requ
 		_ = socket.conn.Close()
 		return nil, nil
 	}
-	return socket, relay
+	return socket, early
 }
 
 // Bind passes the later messages of a connection to deliver, and finally an replica.Detach, also if
@@ -222,8 +222,8 @@ func (s *Server) findEndpoint(id replica.ConnectionID) endpoint {
 	if connection := s.connections[id]; connection != nil {
 		return connection
 	}
-	if relay := s.relays[id]; relay != nil {
-		return relay
+	if early := s.earlyEndpoints[id]; early != nil {
+		return early
 	}
 	return nil
 }

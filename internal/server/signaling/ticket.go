@@ -17,8 +17,8 @@ type ticket struct {
 	key protocol.EarlyKey
 	// generation is the highest that was welcomed or redeemed here. An early hello needs a higher one.
 	generation uint64
-	// relay serves the early hello of generation, until it is confirmed or has ended.
-	relay *earlyRelay
+	// early serves the early hello of generation, until it is confirmed or has ended.
+	early *earlyEndpoint
 	// connectionCount includes those that closed less than ticketRetention ago.
 	connectionCount int
 }
@@ -42,7 +42,7 @@ func (t *ticketTable) issueTicket(ctx context.Context, key protocol.EarlyKey, ge
 		t.tickets[key.ID] = issued
 	}
 	if generation >= issued.generation {
-		issued.generation, issued.relay = generation, nil
+		issued.generation, issued.early = generation, nil
 	}
 	issued.connectionCount++
 	context.AfterFunc(ctx, func() { time.AfterFunc(ticketRetention, func() { t.releaseTicket(issued) }) })
@@ -62,16 +62,16 @@ func (t *ticketTable) findTicket(id protocol.EarlyKeyID) *ticket {
 	return t.tickets[id]
 }
 
-// redeemTicket returns the relay of an authentic early hello, which only the first call for a generation
+// redeemTicket returns the endpoint of an authentic early hello, which only the first call for a generation
 // creates. It returns nil for an outdated one.
-func (t *ticketTable) redeemTicket(redeemed *ticket, generation uint64, createRelay func() *earlyRelay) *earlyRelay {
+func (t *ticketTable) redeemTicket(redeemed *ticket, generation uint64, createEndpoint func() *earlyEndpoint) *earlyEndpoint {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if generation > redeemed.generation {
-		redeemed.generation, redeemed.relay = generation, createRelay()
+		redeemed.generation, redeemed.early = generation, createEndpoint()
 	}
 	if generation < redeemed.generation {
 		return nil
 	}
-	return redeemed.relay
+	return redeemed.early
 }

@@ -18,7 +18,7 @@ import (
 // hedgeCheckInterval is how often a pending request consults the hedger.
 const hedgeCheckInterval = hedgeDelay / 5
 
-// These errors and store.ErrUnreadableRecord are verdicts on the store. One member can be wrong about them.
+// These errors and store.ErrUnreadableRecord are state errors: they describe the whole store, and one member can be wrong about them.
 var (
 	errOtherGeneration = errors.New("the store id or generation changed")
 	errRevisionFell    = errors.New("the revision fell")
@@ -32,7 +32,7 @@ func isMajority(count, memberCount int) bool {
 type memberRequest[T any] func(ctx context.Context, memberIndex int) (T, error)
 
 // callHedged returns the first answer of any member to request, which may run several times, also
-// concurrently. Its error wraps a verdict only if a majority of the members returned that verdict.
+// concurrently. Its error wraps a state error only if a majority of the members returned that error.
 func callHedged[T any](ctx context.Context, h *hedger, timeout time.Duration, request memberRequest[T]) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -111,11 +111,11 @@ func (c *hedgedCall[T]) recordError(memberIndex int, err error) error {
 	return c.findMajorityError(store.ErrUnreadableRecord)
 }
 
-// findMajorityError returns an error that wraps verdict if a majority of the members returned one.
-func (c *hedgedCall[T]) findMajorityError(verdict error) error {
+// findMajorityError returns an error that wraps stateError if a majority of the members returned one.
+func (c *hedgedCall[T]) findMajorityError(stateError error) error {
 	count := 0
 	for _, err := range c.memberErrors {
-		if errors.Is(err, verdict) {
+		if errors.Is(err, stateError) {
 			if count++; isMajority(count, len(c.memberErrors)) {
 				return err
 			}
@@ -131,7 +131,7 @@ func (c *hedgedCall[T]) explainTimeout(cause error) error {
 	if c.lastError == nil {
 		return fmt.Errorf("no store member answered: %w", cause)
 	}
-	// lastError is not wrapped, because it may be the verdict of a minority.
+	// lastError is not wrapped, because it may be a state error that only a minority returned.
 	return fmt.Errorf("no store member answered: %w; last error: %s", cause, c.lastError.Error())
 }
 

@@ -27,7 +27,7 @@ func (s *Store) RunCompaction(ctx context.Context) {
 		if err != nil || !sleep(ctx, compactionInterval) {
 			return
 		}
-		if err := s.sweepExpiredLogs(ctx, previous.revision); err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrStoreLost) {
+		if err := s.deleteExpiredLogs(ctx, previous.revision); err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrStoreLost) {
 			s.logger.Warn("sweep of the stored rooms failed", "error", err)
 		}
 	}

@@ -7,7 +7,7 @@
 // harmless when a duplicate executes late, and to give the original's result when a duplicate answers first.
 //
 // No single member is believed when it reports another store, an earlier revision or a damaged record. The
-// request moves to the next member, and only a majority of the configured members ends it with that verdict.
+// request moves to the next member, and only a majority of the configured members ends it with that error.
 package etcdstore
 
 import (

@@ -78,7 +78,7 @@ func (s *Store) sendGuarded(ctx context.Context, memberIndex int, minimumRevisio
 	return outcome{}, err
 }
 
-// detectLoss turns the verdict of a majority, which callHedged returned as err, into store.ErrStoreLost.
+// detectLoss turns the state error of a majority, which callHedged returned as err, into store.ErrStoreLost.
 func (s *Store) detectLoss(err error, minimum knownRevision) error {
 	if !errors.Is(err, errOtherGeneration) && !errors.Is(err, errRevisionFell) {
 		return err

@@ -64,8 +64,8 @@ func buildSnapshotMerge(keys roomKeys, result outcome) ([]clientv3.Op, error) {
 	return []clientv3.Op{clientv3.OpPut(batchKey, merged), clientv3.OpDelete(keys.snapshot)}, err
 }
 
-// sweepExpiredLogs deletes the expired logs and segments and runs a step of addChecksums, unless a node has begun a sweep since previousRevision.
-func (s *Store) sweepExpiredLogs(ctx context.Context, previousRevision int64) error {
+// deleteExpiredLogs deletes the expired logs and segments and runs a step of addChecksums, unless a node has begun a sweep since previousRevision.
+func (s *Store) deleteExpiredLogs(ctx context.Context, previousRevision int64) error {
 	callID := rand.Text()
 	election, err := s.execute(ctx, transaction{
 		conditions: []clientv3.Cmp{requireRevision(sweepKey, "<", previousRevision+1)},

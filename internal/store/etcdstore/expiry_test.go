@@ -33,7 +33,7 @@ func TestCompactionDeletesOnlyTheExpiredLogsOfReleasedRooms(t *testing.T) {
 	commitAndRelease("claimed again", past)
 	fence := storetest.ClaimRoom(t, s, "claimed again", 0)
 
-	require.NoError(t, s.sweepExpiredLogs(t.Context(), fence.Epoch))
+	require.NoError(t, s.deleteExpiredLogs(t.Context(), fence.Epoch))
 	for room, expectedCount := range expectedBatchCounts {
 		log, err := s.ReadLog(t.Context(), room)
 		require.NoError(t, err)

@@ -24,7 +24,7 @@ func TestSegmentsExpireBeforeTheirLogOrWithIt(t *testing.T) {
 	}
 	fence := storetest.ClaimRoom(t, s, "claimed again", 0)
 
-	require.NoError(t, s.sweepExpiredLogs(t.Context(), fence.Epoch))
+	require.NoError(t, s.deleteExpiredLogs(t.Context(), fence.Epoch))
 	for room, expectedCount := range map[string]int{"unexpired": 1, "expired segments": 0, "expired log": 0, "claimed again": 1} {
 		require.Len(t, storetest.ReadSegments(t, s, room), expectedCount, room)
 	}

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -97,10 +96,10 @@ func validateAdvertisedAddress(address string) error {
 		return err
 	}
 	if number, err := strconv.ParseUint(port, 10, 16); err != nil || number == 0 {
-		return errors.New("the port must be between 1 and 65535")
+		return fmt.Errorf("port is %q, expected a number from 1 to 65535", port)
 	}
 	if host == "" || net.ParseIP(host).IsUnspecified() {
-		return errors.New("an advertised address needs a host that others can dial")
+		return fmt.Errorf("host is %q, but an advertised address needs a host that others can dial", host)
 	}
 	return nil
 }

@@ -30,8 +30,8 @@ func (v view) canResumeTerm(leaderTerm uint64) bool {
 	return len(v.listAnswers()) >= v.memberCount-1 && max(v.getHighestTerm(), v.self.Exclusions.getHighestTerm()) <= leaderTerm
 }
 
-// fence is the state of a member whose Raft links are restricted.
-type fence struct {
+// termFence is the state of a member whose Raft links are restricted.
+type termFence struct {
 	term uint64
 	// requiredEntry is valid once isEstablished is set.
 	requiredEntry LogPosition
@@ -39,7 +39,7 @@ type fence struct {
 }
 
 // selectLinks returns the peers to which self may open a link. Its error says what the member waits for.
-func (f *fence) selectLinks(v view) ([]Status, error) {
+func (f *termFence) selectLinks(v view) ([]Status, error) {
 	requiredEntry, err := v.findRequiredEntry()
 	if err == nil {
 		err = f.checkAdoption(v)
@@ -54,12 +54,12 @@ func (f *fence) selectLinks(v view) ([]Status, error) {
 }
 
 // isMissingAt reports whether peer runs Raft without the fence term or the exclusions of self.
-func (f *fence) isMissingAt(peer Status, v view) bool {
+func (f *termFence) isMissingAt(peer Status, v view) bool {
 	return peer.MemberID != 0 && (peer.Term < f.term || !peer.Exclusions.contains(v.self.Exclusions))
 }
 
 // checkAdoption succeeds if no term below the fence term can commit an entry that the logs in v lack.
-func (f *fence) checkAdoption(v view) error {
+func (f *termFence) checkAdoption(v view) error {
 	var idleCount, adoptedCount, savedCount int
 	for _, peer := range v.listAnswers() {
 		switch {

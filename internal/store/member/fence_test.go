@@ -50,7 +50,7 @@ func TestVerifiedMemberDoesNotVoteAgainInTheTermOfItsLeader(t *testing.T) {
 	s.deliverAmong([]uint64{4, 5})
 	s.deliverAmong([]uint64{1, 2, 3}, raftpb.MsgApp)
 	s.restartUnderLeader(restored.images[0])
-	require.Nil(t, restored.fence)
+	require.Nil(t, restored.termFence)
 	s.deliverAmong([]uint64{1, 5})
 	require.Equal(t, raft.StateCandidate, rival.node.BasicStatus().RaftState)
 }
@@ -151,9 +151,9 @@ func TestFenceMustBeSavedOnlyWhileMemberIsAbsent(t *testing.T) {
 		v.peers = append(v.peers, peer)
 	}
 	v.peers[0].savedTerm = 2
-	require.NoError(t, (&fence{term: 9}).checkAdoption(v))
+	require.NoError(t, (&termFence{term: 9}).checkAdoption(v))
 	v.peers = v.peers[:3]
-	require.ErrorContains(t, (&fence{term: 9}).checkAdoption(v), "needs 3 other members that have saved Raft term 9")
+	require.ErrorContains(t, (&termFence{term: 9}).checkAdoption(v), "needs 3 other members that have saved Raft term 9")
 }
 
 func TestMemberThatStopsWhileItCatchesUpIsNotStale(t *testing.T) {

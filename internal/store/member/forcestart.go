@@ -99,7 +99,7 @@ func (m *member) extendExclusions(ctx context.Context, running *server) error {
 		return err
 	}
 	// A peer that misses this request copies the exclusions at its next start.
-	m.sendFence(ctx, fence{}, m.pollPeers(ctx).maskUnusableDisks())
+	m.sendFence(ctx, termFence{}, m.pollPeers(ctx).maskUnusableDisks())
 	return nil
 }
 

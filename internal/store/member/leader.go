@@ -16,8 +16,8 @@ import (
 // barrierKey never exists. Deleting it commits a Raft entry and changes nothing.
 const barrierKey = "rsfu/barrier"
 
-// applicant is a starting member that makes a request of the leader.
-type applicant struct {
+// startRequest is the body of each request that a starting member sends to the leader.
+type startRequest struct {
 	Name        string `json:"name"`
 	PeerAddress string `json:"peer_address"`
 	Nonce       string `json:"nonce"`
@@ -26,20 +26,20 @@ type applicant struct {
 	// The remaining fields describe its disk, if that is not empty.
 	MemberID  uint64      `json:"member_id,string"`
 	LastEntry LogPosition `json:"last_entry"`
-	// SkipsTerm is always set: an applicant takes part only in terms after the leader's. A leader of 0.3.0 requires it.
+	// SkipsTerm is always set: a starting member takes part only in terms after the leader's. A leader of 0.3.0 requires it.
 	SkipsTerm bool `json:"skips_term,omitempty"`
 }
 
-// verdict is the leader's judgement of an applicant's disk.
-type verdict struct {
-	// StaleReason is empty if the applicant may vote with its disk.
+// diskCheck is the result of the leader's check of a starting member's disk.
+type diskCheck struct {
+	// StaleReason is empty if the starting member may vote with its disk.
 	StaleReason string `json:"stale_reason,omitempty"`
 	// Term is the leader's.
 	Term uint64 `json:"term,omitempty"`
 }
 
-// invitation tells an applicant that it has been added as a learner.
-type invitation struct {
+// joinResponse tells a starting member that it has been added as a learner.
+type joinResponse struct {
 	MemberID uint64            `json:"member_id,string"`
 	Members  map[string]string `json:"members"`
 }
@@ -53,11 +53,11 @@ func (s *server) commitEntry(ctx context.Context) error {
 	return err
 }
 
-// commitBarrier commits an entry and returns the leader's Raft status. If the applicant is not
+// commitBarrier commits an entry and returns the leader's Raft status. If the starting member is not
 // running, every committed entry is then on a majority that excludes it, and its disk is redundant.
 func (s *server) commitBarrier(ctx context.Context) (raft.Status, error) {
 	if err := s.commitEntry(ctx); err != nil {
-		return raft.Status{}, fmt.Errorf("commit without the applicant: %w", err)
+		return raft.Status{}, fmt.Errorf("commit without the starting member: %w", err)
 	}
 	status := getRaftStatus()
 	if status.RaftState != raft.StateLeader {
@@ -73,83 +73,83 @@ func getRaftStatus() raft.Status {
 }
 
 // appendEntry serves requestEntry.
-func (s *server) appendEntry(ctx context.Context, _ applicant) (struct{}, error) {
+func (s *server) appendEntry(ctx context.Context, _ startRequest) (struct{}, error) {
 	_, err := s.commitBarrier(ctx)
 	return struct{}{}, err
 }
 
-// verifyDisk compares the applicant's disk with what the leader knows about that member.
-// exclusionTerm is the leader's exclusion of the applicant, which stands in for forcedTermKey while the store is full.
-func (s *server) verifyDisk(ctx context.Context, a applicant, exclusionTerm uint64) (verdict, error) {
+// verifyDisk compares the starting member's disk with what the leader knows about that member.
+// exclusionTerm is the leader's exclusion of the starting member, which stands in for forcedTermKey while the store is full.
+func (s *server) verifyDisk(ctx context.Context, request startRequest, exclusionTerm uint64) (diskCheck, error) {
 	status, err := s.commitBarrier(ctx)
 	if err != nil {
-		return verdict{}, err
+		return diskCheck{}, err
 	}
 	forcedTerm, err := s.readForcedTerm(ctx)
 	if err != nil {
-		return verdict{}, fmt.Errorf("read %q: %w", forcedTermKey, err)
+		return diskCheck{}, fmt.Errorf("read %q: %w", forcedTermKey, err)
 	}
 	forcedTerm = max(forcedTerm, exclusionTerm)
-	registered := s.Cluster().Member(types.ID(a.MemberID))
+	registered := s.Cluster().Member(types.ID(request.MemberID))
 	switch {
-	case registered == nil || getPeerAddress(registered) != a.PeerAddress:
-		return verdict{StaleReason: fmt.Sprintf("the cluster has no member %x at %s", a.MemberID, a.PeerAddress)}, nil
-	case a.LastEntry.Term < forcedTerm:
-		return verdict{StaleReason: fmt.Sprintf("its log ends in term %d, before the forced start in term %d", a.LastEntry.Term, forcedTerm)}, nil
+	case registered == nil || getPeerAddress(registered) != request.PeerAddress:
+		return diskCheck{StaleReason: fmt.Sprintf("the cluster has no member %x at %s", request.MemberID, request.PeerAddress)}, nil
+	case request.LastEntry.Term < forcedTerm:
+		return diskCheck{StaleReason: fmt.Sprintf("its log ends in term %d, before the forced start in term %d", request.LastEntry.Term, forcedTerm)}, nil
 	}
-	return verifyLog(status, a), nil
+	return verifyLog(status, request), nil
 }
 
-// verifyLog checks that the applicant still has the entries that it acknowledged to the leader with this status.
-func verifyLog(status raft.Status, a applicant) verdict {
-	// acknowledgedIndex is 0 if the applicant has not run under this leader.
-	acknowledgedIndex := status.Progress[a.MemberID].Match
-	if acknowledgedIndex > a.LastEntry.Index {
-		return verdict{StaleReason: fmt.Sprintf("the member acknowledged Raft index %d in term %d, and its log ends at %d in term %d",
-			acknowledgedIndex, status.GetTerm(), a.LastEntry.Index, a.LastEntry.Term)}
+// verifyLog checks that the starting member still has the entries that it acknowledged to the leader with this status.
+func verifyLog(status raft.Status, request startRequest) diskCheck {
+	// acknowledgedIndex is 0 if the starting member has not run under this leader.
+	acknowledgedIndex := status.Progress[request.MemberID].Match
+	if acknowledgedIndex > request.LastEntry.Index {
+		return diskCheck{StaleReason: fmt.Sprintf("the member acknowledged Raft index %d in term %d, and its log ends at %d in term %d",
+			acknowledgedIndex, status.GetTerm(), request.LastEntry.Index, request.LastEntry.Term)}
 	}
-	return verdict{Term: status.GetTerm()}
+	return diskCheck{Term: status.GetTerm()}
 }
 
-// replaceMember removes the member that has the applicant's name, if any, and adds the applicant as a
+// replaceMember removes the member that has the starting member's name, if any, and adds the starting member as a
 // learner under a new Raft id, to which no earlier vote or acknowledgement applies.
-func (s *server) replaceMember(ctx context.Context, a applicant) (invitation, error) {
+func (s *server) replaceMember(ctx context.Context, request startRequest) (joinResponse, error) {
 	s.membershipMutex.Lock()
 	defer s.membershipMutex.Unlock()
 	if _, err := s.commitBarrier(ctx); err != nil {
-		return invitation{}, err
+		return joinResponse{}, err
 	}
 	// This refuses a request that was delayed until after its sender had joined.
-	current, err := s.security.FetchStatus(ctx, a.PeerAddress)
+	current, err := s.security.FetchStatus(ctx, request.PeerAddress)
 	if err != nil {
-		return invitation{}, fmt.Errorf("reach member %q: %w", a.Name, err)
+		return joinResponse{}, fmt.Errorf("reach member %q: %w", request.Name, err)
 	}
-	if current.Phase != PhaseEmpty || current.Nonce != a.Nonce {
-		return invitation{}, fmt.Errorf("the member at %s is not the one that asked to join", a.PeerAddress)
+	if current.Phase != PhaseEmpty || current.Nonce != request.Nonce {
+		return joinResponse{}, fmt.Errorf("the member at %s is not the one that asked to join", request.PeerAddress)
 	}
-	if err := s.removePredecessor(ctx, a); err != nil {
-		return invitation{}, err
+	if err := s.removePredecessor(ctx, request); err != nil {
+		return joinResponse{}, err
 	}
-	learner := membership.NewMemberAsLearner(a.Name, s.security.toURLs(a.PeerAddress), rand.Text(), nil)
+	learner := membership.NewMemberAsLearner(request.Name, s.security.toURLs(request.PeerAddress), rand.Text(), nil)
 	if _, err := s.AddMember(ctx, *learner); err != nil {
-		return invitation{}, fmt.Errorf("add member %q as a learner: %w", a.Name, err)
+		return joinResponse{}, fmt.Errorf("add member %q as a learner: %w", request.Name, err)
 	}
-	return invitation{MemberID: uint64(learner.ID), Members: s.listMembers()}, nil
+	return joinResponse{MemberID: uint64(learner.ID), Members: s.listMembers()}, nil
 }
 
-func (s *server) removePredecessor(ctx context.Context, a applicant) error {
+func (s *server) removePredecessor(ctx context.Context, request startRequest) error {
 	for _, predecessor := range s.Cluster().Members() {
-		if predecessor.Name != a.Name {
+		if predecessor.Name != request.Name {
 			continue
 		}
-		if address := getPeerAddress(predecessor); address != a.PeerAddress {
-			// The applicant itself answers at another spelling of its address.
-			if occupant, err := s.security.FetchStatus(ctx, address); err == nil && occupant.Nonce != a.Nonce {
-				return fmt.Errorf("member %q is still running at %s", a.Name, address)
+		if address := getPeerAddress(predecessor); address != request.PeerAddress {
+			// The starting member itself answers at another spelling of its address.
+			if occupant, err := s.security.FetchStatus(ctx, address); err == nil && occupant.Nonce != request.Nonce {
+				return fmt.Errorf("member %q is still running at %s", request.Name, address)
 			}
 		}
 		if _, err := s.RemoveMember(ctx, uint64(predecessor.ID)); err != nil {
-			return fmt.Errorf("remove member %q: %w", a.Name, err)
+			return fmt.Errorf("remove member %q: %w", request.Name, err)
 		}
 	}
 	return nil

@@ -29,16 +29,16 @@ func (m *member) servePeerPort() (*http.Server, error) {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+statusPath, m.handleStatus)
-	mux.Handle("POST "+verifyPath, newLeaderHandler(m, func(running *server, ctx context.Context, a applicant) (verdict, error) {
-		return running.verifyDisk(ctx, a, m.getStatus().Exclusions[a.Name])
+	mux.Handle("POST "+verifyPath, newLeaderHandler(m, func(running *server, ctx context.Context, start startRequest) (diskCheck, error) {
+		return running.verifyDisk(ctx, start, m.getStatus().Exclusions[start.Name])
 	}))
-	mux.Handle("POST "+joinPath, newLeaderHandler(m, func(running *server, ctx context.Context, a applicant) (invitation, error) {
-		for _, name := range a.MemberNames {
+	mux.Handle("POST "+joinPath, newLeaderHandler(m, func(running *server, ctx context.Context, start startRequest) (joinResponse, error) {
+		for _, name := range start.MemberNames {
 			if err := m.checkMemberName(name); err != nil {
-				return invitation{}, fmt.Errorf("--members of %q: %w", a.Name, err)
+				return joinResponse{}, fmt.Errorf("--members of %q: %w", start.Name, err)
 			}
 		}
-		return running.replaceMember(ctx, a)
+		return running.replaceMember(ctx, start)
 	}))
 	mux.Handle("POST "+barrierPath, newLeaderHandler(m, (*server).appendEntry))
 	mux.HandleFunc("POST "+forceStartPath, func(w http.ResponseWriter, _ *http.Request) { writeResult(w, struct{}{}, m.forceStart()) })
@@ -139,19 +139,19 @@ func (m *member) handleReport(running *server, w http.ResponseWriter, r *http.Re
 	writeResult(w, report, err)
 }
 
-func newLeaderHandler[T any](m *member, decide func(*server, context.Context, applicant) (T, error)) http.HandlerFunc {
+func newLeaderHandler[T any](m *member, decide func(*server, context.Context, startRequest) (T, error)) http.HandlerFunc {
 	return m.requireServer(func(running *server, w http.ResponseWriter, r *http.Request) {
-		var a applicant
-		if !decodeRequest(w, r, &a) {
+		var start startRequest
+		if !decodeRequest(w, r, &start) {
 			return
 		}
-		if err := m.checkMemberName(a.Name); err != nil {
+		if err := m.checkMemberName(start.Name); err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)
 			return
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), leaderTimeout)
 		defer cancel()
-		result, err := decide(running, ctx, a)
+		result, err := decide(running, ctx, start)
 		writeResult(w, result, err)
 	})
 }

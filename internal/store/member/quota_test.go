@@ -101,18 +101,18 @@ func TestForcedStartOfAFullStoreCoversOneStart(t *testing.T) {
 		})
 	}
 
-	// The leader's verdict does not depend on the forced term in the full store.
-	applicant := fmt.Sprintf(`{"name": %q, "peer_address": %q, "member_id": "%d", "last_entry": {"term": %d}}`,
+	// The leader's check does not depend on the forced term in the full store.
+	request := fmt.Sprintf(`{"name": %q, "peer_address": %q, "member_id": "%d", "last_entry": {"term": %d}}`,
 		absent.Name, absent.PeerAddress, absentStatus.MemberID, absentStatus.Term)
-	var verdict string
+	var response string
 	f.waitUntil(func() bool {
 		return slices.ContainsFunc(present, func(m *localcluster.Member) bool {
 			var status int
-			status, verdict = f.postJSON(m, "/rsfu/verify", applicant)
+			status, response = f.postJSON(m, "/rsfu/verify", request)
 			return status == http.StatusOK
 		})
 	})
-	require.Contains(t, verdict, "before the forced start")
+	require.Contains(t, response, "before the forced start")
 
 	present[1].Kill()
 	f.launchUntilWaiting(present[1])

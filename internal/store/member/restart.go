@@ -73,7 +73,7 @@ func (m *member) restartIsolated(ctx context.Context, term uint64) (*server, err
 	if err != nil {
 		return nil, err
 	}
-	running.fence.term, running.startTime = term, time.Now()
+	running.termFence.term, running.startTime = term, time.Now()
 	running.isRestricted.Store(true)
 	running.cutUnsafeLinks()
 	// Raft accepts messages from NewServer on, and gets its first tick after Start.
@@ -112,20 +112,20 @@ func (m *member) openSafeLinks(ctx context.Context, running *server) error {
 		return err
 	}
 	// The first entry after a forced start may have been written since this member started.
-	if !running.fence.isEstablished && v.hasAbandonedEntries(v.self) {
+	if !running.termFence.isEstablished && v.hasAbandonedEntries(v.self) {
 		return errExcluded
 	}
 	// Every entry that follows a forced start must have a term that its exclusions accept.
-	running.fence.term = max(running.fence.term, v.self.Exclusions.getHighestTerm())
-	if err := running.advanceTerm(ctx, running.fence.term); err != nil {
+	running.termFence.term = max(running.termFence.term, v.self.Exclusions.getHighestTerm())
+	if err := running.advanceTerm(ctx, running.termFence.term); err != nil {
 		return err
 	}
-	safePeers, err := running.fence.selectLinks(v)
+	safePeers, err := running.termFence.selectLinks(v)
 	for _, peer := range safePeers {
 		running.safePeers.Store(types.ID(peer.MemberID).String(), true)
 		running.MendPeer(types.ID(peer.MemberID))
 	}
-	m.sendFence(ctx, running.fence, v)
+	m.sendFence(ctx, running.termFence, v)
 	if awaited := v.findMostAdvanced(); err == nil && v.self.LeaderID == 0 && awaited.Name != v.self.Name &&
 		time.Since(running.startTime) > expectedElectionCount*m.config.ElectionTimeout {
 		return fmt.Errorf("member %q has the most advanced Raft log and has not been elected; %w", awaited.Name, errLogUnavailable)
@@ -134,7 +134,7 @@ func (m *member) openSafeLinks(ctx context.Context, running *server) error {
 }
 
 // sendFence sends f to the peers that lack it. The next poll shows which of them have adopted it.
-func (m *member) sendFence(ctx context.Context, f fence, v view) {
+func (m *member) sendFence(ctx context.Context, f termFence, v view) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	var requests sync.WaitGroup

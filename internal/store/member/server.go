@@ -60,7 +60,7 @@ type server struct {
 	// While isRestricted is set, Raft runs only with safePeers, a set of hexadecimal member ids. See restart.go.
 	isRestricted atomic.Bool
 	safePeers    sync.Map
-	fence        fence
+	termFence    termFence
 	startTime    time.Time
 
 	// See integrity.go. damagedCount is that of the last scan, and comparedPeerCount that of the last poll.

@@ -47,7 +47,7 @@ type simulatedProcess struct {
 	node    *raft.RawNode
 	storage *raft.MemoryStorage
 	// fence is nil once all links are open.
-	fence     *fence
+	termFence *termFence
 	safePeers map[uint64]bool
 	// verifier is the leader that has proposed the entry barrier for this member.
 	verifier *raft.RawNode
@@ -56,7 +56,7 @@ type simulatedProcess struct {
 }
 
 func (m *simulatedMember) isLinkOpen(peerID uint64) bool {
-	return m.node != nil && (m.fence == nil || m.safePeers[peerID])
+	return m.node != nil && (m.termFence == nil || m.safePeers[peerID])
 }
 
 func (m *simulatedMember) getStatus() Status {
@@ -71,7 +71,7 @@ func (m *simulatedMember) getStatus() Status {
 
 func (m *simulatedMember) String() string {
 	status := m.getStatus()
-	return fmt.Sprintf("\nmember %d: %s, leader %d, state %v, last entry %v, fence %+v", m.id, status.Phase, status.LeaderID, m.disk.state, status.LastEntry, m.fence)
+	return fmt.Sprintf("\nmember %d: %s, leader %d, state %v, last entry %v, fence %+v", m.id, status.Phase, status.LeaderID, m.disk.state, status.LastEntry, m.termFence)
 }
 
 // simulation drives the Raft library with the restart rules. Any member crashes, and the disk of the first is rolled back.
@@ -112,7 +112,7 @@ func newSimulation(t *testing.T, memberCount, seed uint64) *simulation {
 	return s
 }
 
-func (s *simulation) startRaft(m *simulatedMember, term uint64, restriction *fence) {
+func (s *simulation) startRaft(m *simulatedMember, term uint64, restriction *termFence) {
 	var voters raftpb.ConfState
 	for _, voter := range s.members {
 		voters.Voters = append(voters.Voters, voter.id)
@@ -127,7 +127,7 @@ func (s *simulation) startRaft(m *simulatedMember, term uint64, restriction *fen
 		Logger: &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	require.NoError(s.t, err)
-	m.simulatedProcess = simulatedProcess{node: node, storage: storage, fence: restriction, safePeers: map[uint64]bool{}}
+	m.simulatedProcess = simulatedProcess{node: node, storage: storage, termFence: restriction, safePeers: map[uint64]bool{}}
 	require.NoError(s.t, node.Step(newAbstentionMessage(m.id, term)))
 }
 
@@ -183,8 +183,8 @@ func (s *simulation) recordCommit(m *simulatedMember, entry *raftpb.Entry) {
 		s.t.Fatalf("member %d applied %v, and another applied %v", m.id, entry, other)
 	}
 	s.committedEntries[entry.GetIndex()] = entry
-	if m.fence != nil && entry.GetTerm() >= m.fence.term {
-		m.fence = nil
+	if m.termFence != nil && entry.GetTerm() >= m.termFence.term {
+		m.termFence = nil
 	}
 }
 
@@ -211,13 +211,13 @@ func (s *simulation) pollPeers(m *simulatedMember) {
 		s.tryStart(m, v)
 		return
 	}
-	safePeers, _ := m.fence.selectLinks(v)
+	safePeers, _ := m.termFence.selectLinks(v)
 	for _, peer := range safePeers {
 		m.safePeers[peer.MemberID] = true
 	}
 	for _, peer := range v.peers {
-		if m.fence.isMissingAt(peer, v) && !s.missesFence[peer.MemberID] && s.random.IntN(4) > 0 {
-			require.NoError(s.t, s.members[peer.MemberID-1].node.Step(newTermMessage(peer.MemberID, m.fence.term)))
+		if m.termFence.isMissingAt(peer, v) && !s.missesFence[peer.MemberID] && s.random.IntN(4) > 0 {
+			require.NoError(s.t, s.members[peer.MemberID-1].node.Step(newTermMessage(peer.MemberID, m.termFence.term)))
 		}
 	}
 }
@@ -237,7 +237,7 @@ func (s *simulation) tryStart(m *simulatedMember, v view) {
 		}) {
 			return
 		}
-		if m.isStale = verifyLog(status, applicant{MemberID: m.id, LastEntry: v.self.LastEntry, SkipsTerm: true}).StaleReason != ""; m.isStale {
+		if m.isStale = verifyLog(status, startRequest{MemberID: m.id, LastEntry: v.self.LastEntry, SkipsTerm: true}).StaleReason != ""; m.isStale {
 			// A real member would rejoin under a new id. This one waits for the next leader.
 			return
 		}
@@ -253,7 +253,7 @@ func (s *simulation) tryStart(m *simulatedMember, v view) {
 		// The rules must hold with a stopped clock.
 		term := v.selectFenceTerm(time.Unix(0, 0))
 		require.GreaterOrEqual(s.t, term, m.highestVoteTerm, "the fence term is below a forgotten vote")
-		s.startRaft(m, term, &fence{term: term})
+		s.startRaft(m, term, &termFence{term: term})
 	}
 }
 
@@ -318,7 +318,7 @@ func (s *simulation) runStep(hasFaults bool) {
 		s.slowSenderID = 0
 	case choice < 800 || s.isPaused[m.id]:
 		s.deliverMessage(hasFaults)
-	case m.node == nil || m.fence != nil && choice < 920:
+	case m.node == nil || m.termFence != nil && choice < 920:
 		s.pollPeers(m)
 	default:
 		switch status := m.node.BasicStatus(); {

@@ -95,7 +95,7 @@ func (m *member) createCluster(founders map[string]string) (*server, error) {
 }
 
 func (m *member) restartIfVerified(ctx context.Context, v view, leader Status) (*server, error) {
-	result, err := callLeader[verdict](ctx, m.security, leader.Members[leader.Name], verifyPath, m.describeApplicant())
+	result, err := callLeader[diskCheck](ctx, m.security, leader.Members[leader.Name], verifyPath, m.buildStartRequest())
 	if err != nil && leader.WithholdsSnapshot {
 		// The commit that verifies this member needs a follower that waits for this member's database.
 		return m.restartUnverified(ctx, v)
@@ -159,7 +159,7 @@ func (m *member) checkNotReplaced(ctx context.Context, leader Status) error {
 }
 
 func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, error) {
-	invited, err := callLeader[invitation](ctx, m.security, leader.Members[leader.Name], joinPath, m.describeApplicant())
+	response, err := callLeader[joinResponse](ctx, m.security, leader.Members[leader.Name], joinPath, m.buildStartRequest())
 	if err != nil {
 		return postponeStart(err)
 	}
@@ -168,7 +168,7 @@ func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, err
 	if err := m.disk.erase(); err != nil {
 		return nil, err
 	}
-	running, startError := m.startLearner(invited)
+	running, startError := m.startLearner(response)
 	if startError == nil {
 		if _, startError = m.addExclusions(leader.Exclusions); startError == nil {
 			return running, nil
@@ -182,14 +182,14 @@ func (m *member) joinAsLearner(ctx context.Context, leader Status) (*server, err
 }
 
 // startLearner can fail transiently, because etcd fetches the membership from any one peer, which may be down.
-func (m *member) startLearner(invited invitation) (*server, error) {
-	running, err := m.startServer(m.newEtcdConfig(invited.Members))
+func (m *member) startLearner(response joinResponse) (*server, error) {
+	running, err := m.startServer(m.newEtcdConfig(response.Members))
 	if err != nil {
 		return nil, err
 	}
-	if memberID := uint64(running.MemberID()); memberID != invited.MemberID {
+	if memberID := uint64(running.MemberID()); memberID != response.MemberID {
 		running.stop()
-		return nil, fmt.Errorf("a peer assigned the removed member id %x instead of %x", memberID, invited.MemberID)
+		return nil, fmt.Errorf("a peer assigned the removed member id %x instead of %x", memberID, response.MemberID)
 	}
 	return running, nil
 }
@@ -202,8 +202,8 @@ func (m *member) resetDisk() error {
 	return m.loadDisk()
 }
 
-func (m *member) describeApplicant() applicant {
-	return applicant{
+func (m *member) buildStartRequest() startRequest {
+	return startRequest{
 		Name:        m.config.Name,
 		PeerAddress: m.config.Members[m.config.Name],
 		Nonce:       m.getStatus().Nonce,

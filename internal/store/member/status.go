@@ -127,7 +127,7 @@ func (s Security) FetchStatus(ctx context.Context, peerAddress string) (Status, 
 }
 
 // callLeader posts self to path on the leader's peer port.
-func callLeader[T any](ctx context.Context, s Security, leaderAddress, path string, self applicant) (T, error) {
+func callLeader[T any](ctx context.Context, s Security, leaderAddress, path string, self startRequest) (T, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderTimeout)
 	defer cancel()
 	return postToPeer[T](ctx, s, leaderAddress, path, self)

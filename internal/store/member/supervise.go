@@ -132,7 +132,7 @@ func (m *member) requestEntry(ctx context.Context, running *server) {
 	}
 	if leader := running.Cluster().Member(running.Leader()); leader != nil {
 		// After a failure the next poll repeats the request.
-		_, _ = callLeader[struct{}](ctx, m.security, getPeerAddress(leader), barrierPath, m.describeApplicant())
+		_, _ = callLeader[struct{}](ctx, m.security, getPeerAddress(leader), barrierPath, m.buildStartRequest())
 	}
 }
 
