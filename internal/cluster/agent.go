@@ -13,10 +13,6 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
-	"github.com/wovenleaf/rsfu/internal/cluster/lease"
-	"github.com/wovenleaf/rsfu/internal/cluster/permit"
-	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/platform/runclock"
 	"github.com/wovenleaf/rsfu/internal/platform/socketid"
@@ -45,95 +41,55 @@ type Config struct {
 	PeerSocket socketid.ID
 }
 
-// Agent acts for one node incarnation. Its times are on its run clock.
+// Agent acts for one node incarnation. It starts and stops the node's replicas and feeds their standbys, and passes
+// everything else to its parts. Each part owns its fields, and names the other parts that it calls.
 type Agent struct {
-	self   store.Node
-	config Config
-	clock  runclock.Clock
-	now    time.Time
-	uptime time.Duration
-	stalls stallHistory
-
-	leases lease.Tracker
-	// isLatenessCommon tells that so many leases were late that the cause is probably in the store or the network.
-	isLatenessCommon bool
-	directory        directory
-	// peers are the other nodes that can take rooms, sorted by incarnation.
-	peers      []*nodeEntry
-	peersByURL map[string]*nodeEntry
-	// partners are the peers from which standbys and recovery nodes are drawn.
-	partners            []*nodeEntry
-	record              poll // writes of the node's own record
-	writtenRecord       store.NodeRecord
-	recordWrittenAt     time.Duration
-	nextSweepAt         time.Duration
-	nextClaimerSearchAt time.Duration
-
-	running  map[string]*runningRoom
-	routes   map[string]*route
-	failures map[string]roomFailure
-	suspects map[string]*suspect // by incarnation
-	relays   relayState
-	regions  regionState
-	// canceledJoins are refused if they arrive late.
-	canceledJoins canceledJoins
-	// replicas are indexed by room. pendingReplicas are those that advanceReplicas must visit.
-	replicas, pendingReplicas map[string]*localReplica
-	startedReplicaCount       uint64
-	feedTargets               map[string]*feedTarget // by incarnation
-	links                     linkPacer
-	// exchangeTargets are indexed by incarnation.
-	exchangeTargets      map[string]*exchangeTarget
-	permit               *permit.Permit
-	nextVoterSelectionAt time.Duration
-	heldConfirmations    []heldConfirmation
-	former               formerCluster
-	drainCommands        drainHistory
-	unreported           unreportedSessions
-	reports              reportState
-	isolation            isolation
-	// degraded, mayHaveUnseenClients and nodesChanged track what the running rooms have been told.
-	degraded, mayHaveUnseenClients, nodesChanged bool
-	// degradedChangedAt is when degraded last changed.
-	degradedChangedAt time.Duration
-	// storeOutageAt is the last uptime at which no renewal had committed for lease.OutageTimeout.
-	storeOutageAt time.Duration
-
-	// load and participantCount are sums over the running rooms.
-	load             int64
-	participantCount int
-	// pendingLoad is that of the claims in flight.
-	pendingLoad int64
-	meter       *capacity.Meter
-	joins       capacity.JoinPacer
-	// sampledAt is the last UsageSample.Uptime.
-	sampledAt time.Duration
-	// standbyShares has, by URL, the load that each other node inherits if this one fails.
-	standbyShares map[string]int64
-	overloaded    bool
+	*view
+	clock runclock.Clock
 
 	planner   *planner.Planner
-	moves     map[string]*move // by the name of a running room
-	handovers handoverBatch
-	// drain is nil unless isDraining. isExiting cannot be undone.
-	drain                 *planner.Drain
-	isDraining, isExiting bool
+	load      *loadTracker
+	registrar *registrar
+	standbys  *standbyChooser
+	router    *router
+	takeovers *takeovers
+	mover     *mover
+	sweeper   *sweeper
+	reporter  *reporter
+	voter     *voter
+	confirmer *confirmer
 
-	effects []Effect
+	// mediaAddresses is the value of store.NodeRecord.MediaAddresses.
+	mediaAddresses      string
+	startedReplicaCount uint64
+	feedTargets         map[string]*feedTarget // by incarnation
+	links               linkPacer
+	// mayHaveUnseenClients is what the running rooms have been told. nodesChanged tells that the rest of their status may be outdated.
+	mayHaveUnseenClients, nodesChanged bool
 }
 
 // New returns the agent of a node that has just started.
 func New(config Config) *Agent {
-	return &Agent{
-		self: config.Node, config: config, directory: newDirectory(), feedTargets: map[string]*feedTarget{},
-		replicas: map[string]*localReplica{}, pendingReplicas: map[string]*localReplica{},
-		meter:   capacity.NewMeter(capacity.Limits{Capacity: config.Capacity, LinkPacketRate: config.LinkPacketRate, LinkBitrate: config.LinkBitrate}),
-		planner: planner.New(), joins: capacity.NewJoinPacer(), links: newLinkPacer(), moves: map[string]*move{}, standbyShares: map[string]int64{}, exchangeTargets: map[string]*exchangeTarget{},
-		running: map[string]*runningRoom{}, routes: map[string]*route{}, suspects: map[string]*suspect{},
-		failures: map[string]roomFailure{}, relays: newRelayState(config.MediaAddresses), regions: regionState{Regions: placement.NewRegions(config.Region)},
-		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
-		permit:        permit.New(), unreported: unreportedSessions{}, reports: reportState{published: map[string][]WaitingRoom{}},
+	shared := newView(config)
+	a := &Agent{view: shared, planner: planner.New(), feedTargets: map[string]*feedTarget{}, links: newLinkPacer(), mediaAddresses: formatAddresses(config.MediaAddresses)}
+	a.standbys = &standbyChooser{view: shared, host: a, shares: map[string]int64{}}
+	a.load = newLoadTracker(shared, a.standbys)
+	a.registrar = &registrar{view: shared, load: a.load, buildRecord: a.buildRecord}
+	a.reporter = newReporter(shared)
+	a.router = &router{view: shared, host: a, load: a.load, reporter: a.reporter, routes: map[string]*route{}, failures: map[string]roomFailure{}}
+	a.takeovers = &takeovers{view: shared, host: a, planner: a.planner, load: a.load, reporter: a.reporter, router: a.router, suspects: map[string]*suspect{}}
+	a.voter = &voter{
+		view: shared, mergeOwnerships: a.mergeOwnerships, registrar: a.registrar, standbys: a.standbys, reporter: a.reporter, router: a.router,
+		exchangeTargets: map[string]*exchangeTarget{},
 	}
+	a.router.takeovers, a.router.voter = a.takeovers, a.voter
+	a.mover = &mover{
+		view: shared, host: a, planner: a.planner, load: a.load, registrar: a.registrar, standbys: a.standbys, reporter: a.reporter, router: a.router,
+		takeovers: a.takeovers, moves: map[string]*move{},
+	}
+	a.sweeper = &sweeper{view: shared, router: a.router, listActiveNodes: a.listActiveNodes}
+	a.confirmer = &confirmer{view: shared, host: a, voter: a.voter}
+	return a
 }
 
 // Step handles inputs in order, and then whatever is due at the time now.
@@ -147,29 +103,34 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	if a.leases.TryStartRenewal(a.uptime) {
 		a.emit(RenewLease{Incarnation: a.self.Incarnation, RequestedAt: now})
 	}
-	a.recordStoreOutage()
+	a.takeovers.recordStoreOutage()
 	if a.directory.isLoaded() {
 		a.advanceRegions()
-		a.exchangeReports()
-		a.publishRecord()
-		a.sweepOrphans()
-		a.searchForClaimer()
+		a.reporter.exchangeReports(a.takeovers.listSuspects)
+		a.registrar.publishRecord()
+		if a.sweeper.tryStartSweep() {
+			a.planner.ResizeBudget(a.uptime, len(a.directory.nodes), a.directory.getLargestRoomCount())
+			a.takeovers.evacuateStutteringOwners()
+			a.expireStandbys()
+			a.sweeper.sweepOrphans()
+		}
+		a.mover.searchForClaimer()
 		a.advanceReplicas()
-		a.advanceRoutes()
-		a.investigateSuspects()
-		a.readLeasesOfSilentPartners()
-		a.detectIsolation()
+		a.router.advanceRoutes()
+		a.takeovers.investigateSuspects()
+		a.standbys.readLeasesOfSilentPartners()
+		a.nodesChanged = a.voter.detectIsolation() || a.nodesChanged
 		a.publishStatus()
-		a.extendPermit()
-		a.advanceFormerNodes()
-		a.answerConfirmations()
-		a.sendExchanges()
+		a.voter.extendPermit()
+		a.confirmer.advanceFormerNodes()
+		a.confirmer.answerConfirmations()
+		a.voter.sendExchanges()
 		a.paceLinks()
 		a.sendFeeds()
-		a.drainRooms()
-		a.expireMoves()
-		a.planMoves()
-		a.sendHandovers()
+		a.mover.drainRooms()
+		a.mover.expireMoves()
+		a.mover.planMoves()
+		a.mover.sendHandovers()
 	}
 	effects := a.effects
 	a.effects = nil
@@ -201,11 +162,7 @@ type Status struct {
 func (a *Agent) Status() Status {
 	return Status{
 		Ready: a.IsReady(), Draining: a.isDraining, Overloaded: a.overloaded, Stalling: a.isStalling(),
-		Rooms: int64(len(a.running) + a.countForwardingRetirees()), Participants: int64(a.participantCount), Load: a.load, Capacity: a.meter.GetCapacity(),
+		Rooms: int64(len(a.running) + a.countForwardingRetirees()), Participants: int64(a.load.getParticipantCount()), Load: a.load.getLoad(), Capacity: a.load.getCapacity(),
 		DisplacedRooms: a.regions.displacedRoomCount,
 	}
-}
-
-func (a *Agent) emit(effect Effect) {
-	a.effects = append(a.effects, effect)
 }

@@ -64,13 +64,13 @@ func (c *canceledJoins) listPublished(uptime time.Duration) []WaitingRoom {
 }
 
 // publishCancellation reports whether the store has the cancellation of held, which every later claim then follows.
-func (a *Agent) publishCancellation(held *heldHello) (isStored bool) {
-	c, sessionID := &a.canceledJoins, held.secretHash.DeriveSessionID()
-	c.recordResume(a.uptime, sessionID, held.Hello.Generation)
+func (r *reporter) publishCancellation(held *heldHello) (isStored bool) {
+	c, sessionID := &r.canceledJoins, held.secretHash.DeriveSessionID()
+	c.recordResume(r.uptime, sessionID, held.Hello.Generation)
 	entry := c.published[sessionID]
 	if entry == nil && len(c.published) < maxPublishedCancellations {
-		c.published[sessionID] = &publishedCancellation{generation: held.Hello.Generation, expiresAt: a.uptime + minCancellationRetention}
-		a.reports.nextReportAt = a.uptime
+		c.published[sessionID] = &publishedCancellation{generation: held.Hello.Generation, expiresAt: r.uptime + minCancellationRetention}
+		r.nextReportAt = r.uptime
 	}
 	return entry != nil && entry.isStored
 }
@@ -90,14 +90,14 @@ func (c *canceledJoins) recordPublished(uptime time.Duration, published map[stri
 }
 
 // routeJoinAheadOfWatch takes a join for a room whose claim the watch has not reached, so a cancellation may be unread.
-func (a *Agent) routeJoinAheadOfWatch(entry ownerEntry, held *heldHello) (done bool) {
+func (r *router) routeJoinAheadOfWatch(entry ownerEntry, held *heldHello) (done bool) {
 	switch {
-	case a.uptime-entry.seenAt < maxDirectoryAge:
+	case r.uptime-entry.seenAt < maxDirectoryAge:
 		return false
-	case a.now.Sub(held.AcceptedAt) < minJoinTimeout:
-		a.deliverHello(a.running[entry.Room], held.Attach)
+	case r.now.Sub(held.AcceptedAt) < minJoinTimeout:
+		r.deliverHello(r.running[entry.Room], held.Attach)
 	default:
-		a.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "join is older than %s, and may have been canceled", minJoinTimeout))
+		r.refuseHello(held, protocol.Errorf(protocol.CodeRetry, "join is older than %s, and may have been canceled", minJoinTimeout))
 	}
 	return true
 }

@@ -50,7 +50,7 @@ func (input ModerateRoom) applyTo(a *Agent) {
 }
 
 func (input SetDraining) applyTo(a *Agent) {
-	a.emit(SendCommandResult{Tag: input.Tag, Err: a.handleSetDraining(input)})
+	a.emit(SendCommandResult{Tag: input.Tag, Err: a.mover.handleSetDraining(input)})
 }
 
 func (SendCommandResult) isEffect() {}
@@ -71,12 +71,12 @@ type drainHistory struct {
 	firstRevision int64
 }
 
-func (a *Agent) getCommandClock() command.Clock {
-	return command.Clock{Now: a.now, Uptime: a.uptime, Leases: &a.leases}
+func (v *view) getCommandClock() command.Clock {
+	return command.Clock{Now: v.now, Uptime: v.uptime, Leases: &v.leases}
 }
 
-func (a *Agent) newStaleCommandError(revision int64) error {
-	return fmt.Errorf("%w: node %q, store revision %d", ErrStaleCommand, a.self.Name, revision)
+func (v *view) newStaleCommandError(revision int64) error {
+	return fmt.Errorf("%w: node %q, store revision %d", ErrStaleCommand, v.self.Name, revision)
 }
 
 func (a *Agent) handleModerateRoom(input ModerateRoom) error {
@@ -95,24 +95,24 @@ func (a *Agent) handleModerateRoom(input ModerateRoom) error {
 	}
 }
 
-func (a *Agent) handleSetDraining(input SetDraining) error {
-	if input.Incarnation != a.self.Incarnation {
-		return fmt.Errorf("%w: incarnation is %q, expected %q", ErrStaleCommand, a.self.Incarnation, input.Incarnation)
+func (m *mover) handleSetDraining(input SetDraining) error {
+	if input.Incarnation != m.self.Incarnation {
+		return fmt.Errorf("%w: incarnation is %q, expected %q", ErrStaleCommand, m.self.Incarnation, input.Incarnation)
 	}
-	if !a.drainCommands.attempts.TryAdmit(a.getCommandClock(), 0, input.Revision) {
-		return a.newStaleCommandError(input.Revision)
+	if !m.drainCommands.attempts.TryAdmit(m.getCommandClock(), 0, input.Revision) {
+		return m.newStaleCommandError(input.Revision)
 	}
-	if input.FirstRevision < a.drainCommands.firstRevision && input.Draining != a.isDraining {
+	if input.FirstRevision < m.drainCommands.firstRevision && input.Draining != m.isDraining {
 		return ErrSupersededRequest
 	}
-	a.drainCommands.firstRevision = max(a.drainCommands.firstRevision, input.FirstRevision)
+	m.drainCommands.firstRevision = max(m.drainCommands.firstRevision, input.FirstRevision)
 	if input.Draining {
-		a.handleDrain(Drain{})
+		m.handleDrain(Drain{})
 	} else {
-		a.handleUndrain()
+		m.handleUndrain()
 	}
-	if a.writtenRecord.Draining != input.Draining || a.isDraining != input.Draining {
-		return fmt.Errorf("node %q has not updated its record", a.self.Name)
+	if m.registrar.hasPublishedDraining() != input.Draining || m.isDraining != input.Draining {
+		return fmt.Errorf("node %q has not updated its record", m.self.Name)
 	}
 	return nil
 }

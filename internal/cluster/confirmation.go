@@ -41,11 +41,28 @@ type SendConfirmation struct {
 	Survivor string
 }
 
-func (input ConfirmRoom) applyTo(a *Agent) {
-	a.heldConfirmations = append(a.heldConfirmations, heldConfirmation{input, a.uptime})
-}
+func (input ConfirmRoom) applyTo(a *Agent) { a.confirmer.holdRequest(input) }
 
 func (SendConfirmation) isEffect() {}
+
+// confirmer answers each ConfirmRoom.
+type confirmer struct {
+	*view
+	host  confirmerHost
+	voter *voter
+
+	heldConfirmations []heldConfirmation
+	former            formerCluster
+}
+
+type confirmerHost interface {
+	pollFollowers(running *runningRoom, request ConfirmRoom) (names []string)
+	reclaimRoom(running *runningRoom)
+}
+
+func (c *confirmer) holdRequest(request ConfirmRoom) {
+	c.heldConfirmations = append(c.heldConfirmations, heldConfirmation{request, c.uptime})
+}
 
 type heldConfirmation struct {
 	ConfirmRoom
@@ -94,54 +111,54 @@ func (c *confirmation) advance(now time.Duration, uninformed []*nodeEntry) {
 	c.isComplete = len(uninformed) == 0 || now >= c.completesAt
 }
 
-func (a *Agent) answerConfirmations() {
-	a.heldConfirmations = slices.DeleteFunc(a.heldConfirmations, func(held heldConfirmation) bool {
-		names, running := []string{a.self.Name}, a.findRunning(held.Room)
-		formerNames, survivor := a.describeFormerNodes()
+func (c *confirmer) answerConfirmations() {
+	c.heldConfirmations = slices.DeleteFunc(c.heldConfirmations, func(held heldConfirmation) bool {
+		names, running := []string{c.self.Name}, c.findRunning(held.Room)
+		formerNames, survivor := c.describeFormerNodes()
 		// The quorums in the node records must be at least as new as the claim.
-		if running != nil && a.directory.revision >= held.Room.Epoch {
-			names = slices.Concat(a.awaitFollowers(running, held), a.advanceConfirmation(running), formerNames)
+		if running != nil && c.directory.revision >= held.Room.Epoch {
+			names = slices.Concat(c.awaitFollowers(running, held), c.advanceConfirmation(running), formerNames)
 			slices.Sort(names)
 		}
-		if len(names) > 0 && running != nil && a.uptime-held.arrivedAt < confirmationHoldTimeout {
+		if len(names) > 0 && running != nil && c.uptime-held.arrivedAt < confirmationHoldTimeout {
 			return false
 		}
-		a.emit(SendConfirmation{Tag: held.Tag, ForwardingNodes: slices.Compact(names), Survivor: survivor})
+		c.emit(SendConfirmation{Tag: held.Tag, ForwardingNodes: slices.Compact(names), Survivor: survivor})
 		return true
 	})
 }
 
 // awaitFollowers returns the names of the nodes that have to act before the current epoch enforces held.
-func (a *Agent) awaitFollowers(running *runningRoom, held heldConfirmation) (names []string) {
-	names = a.pollFollowers(running, held.ConfirmRoom)
+func (c *confirmer) awaitFollowers(running *runningRoom, held heldConfirmation) (names []string) {
+	names = c.host.pollFollowers(running, held.ConfirmRoom)
 	timeout := followerTimeout
 	for _, f := range running.followers {
-		timeout = max(timeout, followerTimeout+a.regions.getCallDelay(a.directory.nodes[f.target.node.Incarnation]))
+		timeout = max(timeout, followerTimeout+c.regions.getCallDelay(c.directory.nodes[f.target.node.Incarnation]))
 	}
-	if running.hasLostFollower || len(names) > 0 && a.uptime-held.arrivedAt >= timeout {
+	if running.hasLostFollower || len(names) > 0 && c.uptime-held.arrivedAt >= timeout {
 		// The next epoch must not wait for the same node again.
 		for _, f := range running.followers {
 			f.target.delaysConfirmation = true
 		}
-		a.reclaimRoom(running)
-		names = append(names, a.self.Name)
+		c.host.reclaimRoom(running)
+		names = append(names, c.self.Name)
 	}
 	return names
 }
 
 // advanceConfirmation calls the nodes that may still forward the room, and returns their names.
-func (a *Agent) advanceConfirmation(running *runningRoom) (names []string) {
+func (c *confirmer) advanceConfirmation(running *runningRoom) (names []string) {
 	if running.confirmation.isComplete {
 		return nil
 	}
-	uninformed := filterNodes(a.directory.listKnownNodes(), func(node *nodeEntry) bool {
-		return !a.isSelf(node) && !running.confirmation.informed[node.Incarnation]
+	uninformed := filterNodes(c.directory.listKnownNodes(), func(node *nodeEntry) bool {
+		return !c.isSelf(node) && !running.confirmation.informed[node.Incarnation]
 	})
-	if running.confirmation.advance(a.uptime, uninformed); running.confirmation.isComplete {
+	if running.confirmation.advance(c.uptime, uninformed); running.confirmation.isComplete {
 		return nil
 	}
 	for _, node := range uninformed {
-		a.getExchangeTarget(node.Node).rooms[running.id.Name] = true
+		c.voter.announceClaim(node.Node, running.id.Name)
 		names = append(names, node.Name)
 	}
 	return names

@@ -31,17 +31,21 @@ type cutOffWatch struct {
 	awaitedAt, heardAt time.Duration
 }
 
-// recordClient takes a replica.Report.HeardID.
-func (w *cutOffWatch) recordClient(now time.Duration, id int64) {
-	if w.awaitedAt != 0 && id == int64(w.awaitedAt) && w.heardAt == 0 {
-		w.heardAt = now
+func (t *takeovers) startCutOffWatch(owner store.Node) {
+	t.getSuspect(owner).cutOff.watchedUntil = t.uptime + cutOffWatchDuration
+}
+
+// recordHeardClient takes a replica.Report.HeardID of the room name.
+func (t *takeovers) recordHeardClient(name string, id int64) {
+	if owner := t.suspects[t.directory.getOwner(name).Owner.Incarnation]; owner != nil && id != 0 && id == int64(owner.cutOff.awaitedAt) {
+		owner.cutOff.heardAt = cmp.Or(owner.cutOff.heardAt, t.uptime)
 	}
 }
 
 // advanceCutOffWatch takes the reply of owner to a probe, which is nil in the previous release.
-func (a *Agent) advanceCutOffWatch(owner *suspect, reply *reachability.Reply) {
+func (t *takeovers) advanceCutOffWatch(owner *suspect, reply *reachability.Reply) {
 	watch := &owner.cutOff
-	if a.uptime >= watch.watchedUntil || reply == nil || reply.NodeSilence >= maxCutOffSilence {
+	if t.uptime >= watch.watchedUntil || reply == nil || reply.NodeSilence >= maxCutOffSilence {
 		*watch = cutOffWatch{}
 		return
 	}
@@ -51,17 +55,17 @@ func (a *Agent) advanceCutOffWatch(owner *suspect, reply *reachability.Reply) {
 	if reply.NodeSilence < pathDelayMargin || watch.heardAt != 0 && owner.probedAt-watch.heardAt < pathDelayMargin {
 		return
 	}
-	watch.awaitedAt = cmp.Or(watch.awaitedAt, a.uptime)
-	for _, name := range slices.Sorted(maps.Keys(a.directory.roomsByOwner[owner.node.Incarnation])) {
-		local, entry := a.replicas[name], a.directory.getOwner(name)
+	watch.awaitedAt = cmp.Or(watch.awaitedAt, t.uptime)
+	for _, name := range slices.Sorted(maps.Keys(t.directory.roomsByOwner[owner.node.Incarnation])) {
+		local, entry := t.replicas[name], t.directory.getOwner(name)
 		switch {
 		case local == nil || !local.canActivate():
 		case watch.heardAt == 0:
-			a.emit(SendToRoom{Room: name, Input: replica.AwaitClient{ID: int64(watch.awaitedAt)}})
-		case reply.NodeSilence+TickInterval < a.getSilenceTimeout(entry):
+			t.emit(SendToRoom{Room: name, Input: replica.AwaitClient{ID: int64(watch.awaitedAt)}})
+		case reply.NodeSilence+TickInterval < t.getSilenceTimeout(entry):
 			// The next probe is early enough.
-		case !a.degraded && a.tryOptionalClaim(name):
-			a.activateStandby(local, store.ClaimUnreachable)
+		case !t.degraded && t.tryOptionalClaim(name):
+			t.host.activateStandby(local, store.ClaimUnreachable)
 		}
 	}
 }

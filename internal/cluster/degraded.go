@@ -13,49 +13,54 @@ import (
 // its renewals may commit while their replies time out, or its standbys and the sweeper may lack the store too.
 
 // hasDegradedTimedOut reports whether the node has kept its rooms without the store for long enough.
-func (a *Agent) hasDegradedTimedOut() bool {
-	return a.degraded && a.uptime-a.degradedChangedAt >= lease.OutageTimeout
+func (v *view) hasDegradedTimedOut() bool {
+	return v.degraded && v.uptime-v.degradedChangedAt >= lease.OutageTimeout
 }
 
 // searchForClaimer asks the standbys and one more peer per sweepInterval whether they can claim. It offers that
 // peer the rooms that this node owns but has not loaded.
-func (a *Agent) searchForClaimer() {
-	if !a.leases.HasOutage(a.now) || a.uptime < a.nextClaimerSearchAt || len(a.peers) == 0 {
+func (m *mover) searchForClaimer() {
+	if !m.leases.HasOutage(m.now) || m.uptime < m.nextClaimerSearchAt || len(m.peers) == 0 {
 		return
 	}
-	a.nextClaimerSearchAt = a.uptime + sweepInterval
-	peer := a.peers[(placement.Hash(a.self.Incarnation)+uint64(a.uptime/sweepInterval))%uint64(len(a.peers))].Node
-	if a.hasDegradedTimedOut() && len(a.running) > 0 {
-		a.getFeedTarget(peer).isPollDue = true
-		for _, target := range a.feedTargets {
-			target.isPollDue = target.isPollDue || len(target.followers) > 0
-		}
+	m.nextClaimerSearchAt = m.uptime + sweepInterval
+	peer := m.peers[(placement.Hash(m.self.Incarnation)+uint64(m.uptime/sweepInterval))%uint64(len(m.peers))].Node
+	if m.hasDegradedTimedOut() && len(m.running) > 0 {
+		m.host.pollClaimers(peer)
 	}
 	handover := Handover{Reason: store.ClaimOrphan}
-	for _, name := range slices.Sorted(maps.Keys(a.directory.roomsByOwner[a.self.Incarnation])) {
-		if entry := a.directory.getOwner(name); entry.Owner == a.self && a.running[name] == nil {
+	for _, name := range slices.Sorted(maps.Keys(m.directory.roomsByOwner[m.self.Incarnation])) {
+		if entry := m.directory.getOwner(name); entry.Owner == m.self && m.running[name] == nil {
 			handover.Rooms = append(handover.Rooms, RoomID{Name: name, Epoch: entry.Epoch})
 		}
 	}
 	if len(handover.Rooms) > 0 {
-		a.handovers = append(a.handovers, SendHandover{Target: peer, Handover: handover})
+		m.handovers = append(m.handovers, SendHandover{Target: peer, Handover: handover})
+	}
+}
+
+// pollClaimers asks the standbys and peer whether they can claim.
+func (a *Agent) pollClaimers(peer store.Node) {
+	a.getFeedTarget(peer).isPollDue = true
+	for _, target := range a.feedTargets {
+		target.isPollDue = target.isPollDue || len(target.followers) > 0
 	}
 }
 
 // handOverIfDegraded takes a node that can claim. It gets the rooms whose standby it is, and replaces the standbys that cannot claim.
-func (a *Agent) handOverIfDegraded(claimer *feedTarget) {
-	if !a.hasDegradedTimedOut() {
+func (m *mover) handOverIfDegraded(claimer *feedTarget) {
+	if !m.hasDegradedTimedOut() {
 		return
 	}
-	for _, running := range a.listRunning() {
+	for _, running := range m.listRunning() {
 		switch standby := running.standby; {
 		case standby != nil && standby.target == claimer:
-			if a.uptime >= running.claimDeadline {
-				a.requestClaim(running, claimer.node, store.ClaimIsolated, nil)
+			if m.uptime >= running.claimDeadline {
+				m.askToClaim(running, claimer.node, store.ClaimIsolated, nil)
 			}
-		case (standby == nil || !standby.target.canClaim) && a.canTakeRooms(claimer.node.Incarnation):
-			a.setStandby(running, claimer.node.URL)
-			a.sendStatus(running)
+		case (standby == nil || !standby.target.canClaim) && m.canTakeRooms(claimer.node.Incarnation):
+			m.standbys.setStandby(running, claimer.node.URL)
+			m.host.sendStatus(running)
 		}
 	}
 }

@@ -3,11 +3,11 @@ package cluster
 // rankStandby is higher for a node that is more likely to take over when this one fails. A record
 // without a host counts as another host, and one without a zone as the same zone. A node of another region ranks lower,
 // because it would lengthen every client's path.
-func (a *Agent) rankStandby(node *nodeEntry) (rank int) {
-	isOtherHost := node.Host == "" || node.Host != a.config.Host
-	isOtherZone := node.Zone != "" && a.config.Zone != "" && node.Zone != a.config.Zone
+func (c *standbyChooser) rankStandby(node *nodeEntry) (rank int) {
+	isOtherHost := node.Host == "" || node.Host != c.config.Host
+	isOtherZone := node.Zone != "" && c.config.Zone != "" && node.Zone != c.config.Zone
 	// Each condition outweighs all later ones.
-	for _, holds := range [...]bool{a.acceptsFeeds(node), !node.Stalling || a.directory.isStallingCommon(), isOtherHost, a.regions.isLocal(node), isOtherZone} {
+	for _, holds := range [...]bool{c.host.acceptsFeeds(node), !node.Stalling || c.directory.isStallingCommon(), isOtherHost, c.regions.isLocal(node), isOtherZone} {
 		if rank *= 2; holds {
 			rank++
 		}
@@ -16,10 +16,10 @@ func (a *Agent) rankStandby(node *nodeEntry) (rank int) {
 }
 
 // matchHighestRank returns a filter for the nodes whose rankStandby no element of nodes exceeds.
-func (a *Agent) matchHighestRank(nodes []*nodeEntry) func(*nodeEntry) bool {
+func (c *standbyChooser) matchHighestRank(nodes []*nodeEntry) func(*nodeEntry) bool {
 	highestRank := 0
 	for _, node := range nodes {
-		highestRank = max(highestRank, a.rankStandby(node))
+		highestRank = max(highestRank, c.rankStandby(node))
 	}
-	return func(node *nodeEntry) bool { return a.rankStandby(node) >= highestRank }
+	return func(node *nodeEntry) bool { return c.rankStandby(node) >= highestRank }
 }

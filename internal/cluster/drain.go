@@ -8,82 +8,79 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-func (a *Agent) handleDrain(drain Drain) {
-	if !a.isDraining {
-		a.isDraining, a.drain, a.record.nextAt = true, planner.StartDrain(a.uptime), 0
+func (m *mover) handleDrain(drain Drain) {
+	if !m.isDraining {
+		m.isDraining, m.drain = true, planner.StartDrain(m.uptime)
+		m.registrar.expediteWrite()
 	}
-	if a.isExiting = a.isExiting || drain.Exit; drain.Exit {
-		a.drain.RequestExit(a.uptime)
+	if m.isExiting = m.isExiting || drain.Exit; drain.Exit {
+		m.drain.RequestExit(m.uptime)
 	}
 }
 
 // handleUndrain leaves the drain's moves, which have no time left, to expireMoves.
-func (a *Agent) handleUndrain() {
-	if a.isDraining && !a.isExiting {
-		a.isDraining, a.drain, a.record.nextAt = false, nil, 0
+func (m *mover) handleUndrain() {
+	if m.isDraining && !m.isExiting {
+		m.isDraining, m.drain = false, nil
+		m.registrar.expediteWrite()
 	}
 }
 
 // CanExit reports whether a Drain with Exit has done what it can. The owners release the node's standbys.
 func (a *Agent) CanExit() bool {
-	isIdle := len(a.replicas) == 0 && len(a.routes) == 0
+	isIdle := len(a.replicas) == 0 && a.router.isIdle()
 	hasNoTarget := len(a.replicas) == len(a.running) && len(a.peers) == 0
-	return a.isExiting && (isIdle || hasNoTarget || a.drain.HasTimedOut(a.uptime))
+	return a.isExiting && (isIdle || hasNoTarget || a.mover.hasExitTimedOut())
 }
 
-// canClaim reports whether the node's drain, if any, allows a claim of the room in entry. A node that
-// stays must recover its own orphans, because no other node takes them while its lease is renewed. An activated
-// standby already carries the media.
-func (a *Agent) canClaim(entry ownerEntry) bool {
-	return !a.isDraining || a.isActivated(entry.Room) || entry.Owner == a.self && !a.isExiting
-}
+func (m *mover) hasExitTimedOut() bool { return m.drain.HasTimedOut(m.uptime) }
 
 // drainRooms carries out the decisions of the planner.Drain.
-func (a *Agent) drainRooms() {
-	if !a.isDraining || len(a.running) == 0 {
+func (m *mover) drainRooms() {
+	if !m.isDraining || len(m.running) == 0 {
 		return
 	}
-	a.readLeases()
+	m.readLeases()
 	var rooms []planner.DrainRoom
-	for _, running := range a.listLargestRooms(func(*runningRoom) bool { return true }) {
-		if rooms = append(rooms, a.describeDrainRoom(running)); len(a.peers) == 0 && a.moves[running.id.Name] != nil {
-			a.drain.RemoveRoom(a.uptime, running.id.Name, false)
-			a.cancelMove(running, "is draining or not renewing its lease")
+	for _, running := range m.listLargestRooms(func(*runningRoom) bool { return true }) {
+		if rooms = append(rooms, m.describeDrainRoom(running)); len(m.peers) == 0 && m.moves[running.id.Name] != nil {
+			m.drain.RemoveRoom(m.uptime, running.id.Name, false)
+			m.cancelMove(running, "is draining or not renewing its lease")
 		}
 	}
-	if len(a.peers) == 0 {
+	if len(m.peers) == 0 {
 		return
 	}
-	for _, assigned := range a.drain.AssignTargets(a.uptime, a.load, rooms, a.describeTargets()) {
-		a.finishMove(assigned.Room, "had not claimed when the owner's drain took over")
-		a.moves[assigned.Room] = &move{target: a.directory.nodes[assigned.TargetID].Node, reason: store.ClaimHandover}
-		a.running[assigned.Room].claimDeadline = 0
+	for _, assigned := range m.drain.AssignTargets(m.uptime, m.load.getLoad(), rooms, m.describeTargets()) {
+		m.finishMove(assigned.Room, "had not claimed when the owner's drain took over")
+		m.moves[assigned.Room] = &move{target: m.directory.nodes[assigned.TargetID].Node, reason: store.ClaimHandover}
+		m.running[assigned.Room].claimDeadline = 0
 	}
-	for _, name := range a.drain.StartPreparations(a.uptime, rooms) {
-		a.emit(SendToRoom{Room: name, Input: replica.PrepareHandover{Target: a.moves[name].target}})
+	for _, name := range m.drain.StartPreparations(m.uptime, rooms) {
+		m.emit(SendToRoom{Room: name, Input: replica.PrepareHandover{Target: m.moves[name].target}})
 	}
 }
 
-func (a *Agent) describeDrainRoom(running *runningRoom) planner.DrainRoom {
+func (m *mover) describeDrainRoom(running *runningRoom) planner.DrainRoom {
 	room := planner.DrainRoom{
-		Name: running.id.Name, Load: running.load, ParticipantCount: running.size.ParticipantCount, StandbyID: a.getPeerID(running.standbyURL),
+		Name: running.id.Name, Load: running.load, ParticipantCount: running.size.ParticipantCount, StandbyID: m.getPeerID(running.standbyURL),
 		HasBlockedPage: running.size.HasMediaOnlyClient, ClaimDeadline: running.claimDeadline,
 	}
-	if recovery := a.peersByURL[running.recoveryURL]; recovery != nil {
+	if recovery := m.peersByURL[running.recoveryURL]; recovery != nil {
 		room.RecoveryRegion = recovery.Region
 	}
 	return room
 }
 
-func (a *Agent) describeTargets() []*planner.Target {
-	targets := make([]*planner.Target, len(a.peers))
-	for index, node := range a.peers {
+func (m *mover) describeTargets() []*planner.Target {
+	targets := make([]*planner.Target, len(m.peers))
+	for index, node := range m.peers {
 		targets[index] = &planner.Target{
-			Node: a.describePeer(node), Region: node.Region, IsLocal: a.regions.isLocal(node),
-			HasCurrentLease: a.hasCurrentLease(node), IsStalling: node.Stalling, IsOverloaded: node.Overloaded, AcceptsFeeds: a.acceptsFeeds(node),
-			HasNewerVersion: semver.Compare(node.Version, a.config.Version) > 0,
+			Node: m.describePeer(node), Region: node.Region, IsLocal: m.regions.isLocal(node),
+			HasCurrentLease: m.hasCurrentLease(node), IsStalling: node.Stalling, IsOverloaded: node.Overloaded, AcceptsFeeds: m.host.acceptsFeeds(node),
+			HasNewerVersion: semver.Compare(node.Version, m.config.Version) > 0,
 			// In a rolling restart, in any order, the nodes of under half this one's age will not drain again.
-			HasStartedRecently: node.firstSeenAt > a.uptime/2,
+			HasStartedRecently: node.firstSeenAt > m.uptime/2,
 		}
 	}
 	return targets

@@ -61,8 +61,8 @@ type SendExchangeReply struct {
 	Reply ExchangeReply
 }
 
-func (input Exchange) applyTo(a *Agent)       { a.handleExchange(input) }
-func (input ExchangeResult) applyTo(a *Agent) { a.handleExchangeResult(input) }
+func (input Exchange) applyTo(a *Agent)       { a.voter.handleExchange(input) }
+func (input ExchangeResult) applyTo(a *Agent) { a.voter.handleExchangeResult(input) }
 func (SendExchange) isEffect()                {}
 func (SendExchangeReply) isEffect()           {}
 
@@ -80,73 +80,78 @@ type exchangeTarget struct {
 	hasNamedVotedRooms bool
 }
 
-func (a *Agent) getExchangeTarget(node store.Node) *exchangeTarget {
-	if a.exchangeTargets[node.Incarnation] == nil {
-		a.exchangeTargets[node.Incarnation] = &exchangeTarget{node: node, rooms: map[string]bool{}}
+func (v *voter) getExchangeTarget(node store.Node) *exchangeTarget {
+	if v.exchangeTargets[node.Incarnation] == nil {
+		v.exchangeTargets[node.Incarnation] = &exchangeTarget{node: node, rooms: map[string]bool{}}
 	}
-	return a.exchangeTargets[node.Incarnation]
+	return v.exchangeTargets[node.Incarnation]
 }
 
-func (a *Agent) sendExchanges() {
-	for _, incarnation := range slices.Sorted(maps.Keys(a.exchangeTargets)) {
-		target := a.exchangeTargets[incarnation]
-		if target.call.tryStart(a.uptime, exchangeInterval) {
-			a.sendExchange(target)
+// announceClaim sends node this node's owner record of the room name.
+func (v *voter) announceClaim(node store.Node, name string) {
+	v.getExchangeTarget(node).rooms[name] = true
+}
+
+func (v *voter) sendExchanges() {
+	for _, incarnation := range slices.Sorted(maps.Keys(v.exchangeTargets)) {
+		target := v.exchangeTargets[incarnation]
+		if target.call.tryStart(v.uptime, exchangeInterval) {
+			v.sendExchange(target)
 		}
 	}
 }
 
 // sendExchange forgets target if nothing is due.
-func (a *Agent) sendExchange(target *exchangeTarget) {
+func (v *voter) sendExchange(target *exchangeTarget) {
 	target.voteRequestedAt, target.hasNamedVotedRooms = time.Time{}, false
-	if voter := a.directory.nodes[target.node.Incarnation]; voter != nil && target.isVoteDue {
-		target.voteRequestedAt, target.hasNamedVotedRooms = a.now, voter.needsVotedRooms
+	if voter := v.directory.nodes[target.node.Incarnation]; voter != nil && target.isVoteDue {
+		target.voteRequestedAt, target.hasNamedVotedRooms = v.now, voter.needsVotedRooms
 		if voter.needsVotedRooms {
-			for _, name := range a.listVotedRooms() {
+			for _, name := range v.listVotedRooms() {
 				target.rooms[name] = true
 			}
 		}
 	} else if len(target.rooms) == 0 {
-		delete(a.exchangeTargets, target.node.Incarnation)
+		delete(v.exchangeTargets, target.node.Incarnation)
 		return
 	}
-	exchange := Exchange{Incarnation: target.node.Incarnation, Sender: a.self.Incarnation, Revision: a.directory.revision}
+	exchange := Exchange{Incarnation: target.node.Incarnation, Sender: v.self.Incarnation, Revision: v.directory.revision}
 	exchange.ListsChanges, target.isVoteDue = !target.voteRequestedAt.IsZero(), false
 	for _, name := range slices.Sorted(maps.Keys(target.rooms)) {
-		exchange.Ownerships = append(exchange.Ownerships, a.directory.getOwnership(name))
+		exchange.Ownerships = append(exchange.Ownerships, v.directory.getOwnership(name))
 	}
 	clear(target.rooms)
-	a.emit(SendExchange{Target: target.node, Exchange: exchange})
+	v.emit(SendExchange{Target: target.node, Exchange: exchange})
 }
 
-func (a *Agent) handleExchange(exchange Exchange) {
-	if exchange.Incarnation == a.self.Incarnation {
-		a.mergeOwnerships(exchange.Ownerships...)
+func (v *voter) handleExchange(exchange Exchange) {
+	if exchange.Incarnation == v.self.Incarnation {
+		v.mergeOwnerships(exchange.Ownerships...)
 	}
-	reply := ExchangeReply{Forwarding: a.listRetiringRooms(), IsVoteRefused: a.directory.refusesVote(exchange.Sender, exchange.Revision)}
-	reply.HasStore = a.isDirectoryCurrent()
+	reply := ExchangeReply{Forwarding: v.listRetiringRooms(), IsVoteRefused: v.directory.refusesVote(exchange.Sender, exchange.Revision)}
+	reply.HasStore = v.isDirectoryCurrent()
 	if exchange.ListsChanges {
-		reply.Ownerships, reply.HasAllChanges = a.directory.listChanges(exchange.Revision)
+		reply.Ownerships, reply.HasAllChanges = v.directory.listChanges(exchange.Revision)
 	}
 	for _, received := range exchange.Ownerships {
-		if known := a.directory.getOwnership(received.Room); known.Epoch != received.Epoch {
+		if known := v.directory.getOwnership(received.Room); known.Epoch != received.Epoch {
 			reply.Ownerships = append(reply.Ownerships, known)
 		}
 	}
-	a.emit(SendExchangeReply{Tag: exchange.Tag, Reply: reply})
+	v.emit(SendExchangeReply{Tag: exchange.Tag, Reply: reply})
 }
 
-func (a *Agent) handleExchangeResult(result ExchangeResult) {
-	target := a.exchangeTargets[result.Request.Target.Incarnation]
+func (v *voter) handleExchangeResult(result ExchangeResult) {
+	target := v.exchangeTargets[result.Request.Target.Incarnation]
 	target.call.finish()
-	a.isolation.recordOutcome(a.uptime, target.node.Incarnation, result.Outcome)
-	a.reports.recordExchange(a.uptime, result)
+	v.isolation.recordOutcome(v.uptime, target.node.Incarnation, result.Outcome)
+	v.reporter.recordExchange(result)
 	// Outside a vote this node relies on its watch: an earlier owner may have revisions from before a rollback of the store.
 	if !target.voteRequestedAt.IsZero() {
-		a.handleVoteResult(target, result)
+		v.handleVoteResult(target, result)
 	}
 	for _, sent := range result.Request.Exchange.Ownerships {
-		if running := a.findRunning(RoomID{Name: sent.Room, Epoch: sent.Epoch}); running != nil {
+		if running := v.findRunning(RoomID{Name: sent.Room, Epoch: sent.Epoch}); running != nil {
 			running.confirmation.recordExchange(sent.Room, result)
 		}
 	}

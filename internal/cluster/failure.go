@@ -19,17 +19,17 @@ type roomFailure struct {
 }
 
 // delayFailedRoom postpones the room's next read or claim, which would probably fail in the same way.
-func (a *Agent) delayFailedRoom(name string) {
-	maps.DeleteFunc(a.failures, func(_ string, failure roomFailure) bool { return a.uptime-failure.failedAt > failureRetention })
-	backoff := min(max(2*a.failures[name].backoff, minFailureBackoff), maxFailureBackoff)
-	a.failures[name] = roomFailure{failedAt: a.uptime, backoff: backoff}
-	a.getRoute(name).operation.nextAt = a.uptime + backoff
+func (r *router) delayFailedRoom(name string) {
+	maps.DeleteFunc(r.failures, func(_ string, failure roomFailure) bool { return r.uptime-failure.failedAt > failureRetention })
+	backoff := min(max(2*r.failures[name].backoff, minFailureBackoff), maxFailureBackoff)
+	r.failures[name] = roomFailure{failedAt: r.uptime, backoff: backoff}
+	r.getRoute(name).operation.nextAt = r.uptime + backoff
 }
 
 // forgetFailure makes the name of a deleted room usable at once.
-func (a *Agent) forgetFailure(name string) {
-	if _, hasFailed := a.failures[name]; hasFailed {
-		delete(a.failures, name)
-		a.getRoute(name).operation.nextAt = a.uptime
+func (r *router) forgetFailure(name string) {
+	if _, hasFailed := r.failures[name]; hasFailed {
+		delete(r.failures, name)
+		r.getRoute(name).operation.nextAt = r.uptime
 	}
 }

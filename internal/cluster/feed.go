@@ -211,6 +211,6 @@ func (input FeedResult) applyTo(a *Agent) {
 		}
 	}
 	if target.canClaim {
-		a.handOverIfDegraded(target)
+		a.mover.handOverIfDegraded(target)
 	}
 }

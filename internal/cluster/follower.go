@@ -251,5 +251,5 @@ func (r *runningRoom) mayHaveActivatedFollower() bool {
 
 // reclaimRoom starts a new epoch on this node, which retires every replica that it does not feed.
 func (a *Agent) reclaimRoom(running *runningRoom) {
-	a.getRoute(running.id.Name).requestedClaim = a.buildClaim(running.id, store.ClaimReclaim, nil)
+	a.router.requestClaim(a.buildClaim(running.id, store.ClaimReclaim, nil))
 }

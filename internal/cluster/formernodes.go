@@ -11,11 +11,15 @@ import (
 // of the loss, and forwards its rooms for as long as enough others vote for its permit.
 type FormerNodes []store.NodeRecord
 
-func (input FormerNodes) applyTo(a *Agent) {
-	for _, record := range input {
-		a.former = formerCluster{nodes: append(a.former.nodes, newNodeEntry(record, a.uptime))}
+func (input FormerNodes) applyTo(a *Agent) { a.confirmer.addFormerNodes(input) }
+
+func (c *confirmer) addFormerNodes(records FormerNodes) {
+	for _, record := range records {
+		c.former = formerCluster{nodes: append(c.former.nodes, newNodeEntry(record, c.uptime))}
 	}
 }
+
+func (c *confirmer) getFormerNodes() []*nodeEntry { return c.former.nodes }
 
 // formerCluster has the FormerNodes that may still forward.
 type formerCluster struct {
@@ -25,7 +29,7 @@ type formerCluster struct {
 
 // ListFormerNodes returns the input for the Agent that follows this one after a loss of the store.
 func (a *Agent) ListFormerNodes() (records FormerNodes) {
-	for _, node := range append(a.directory.listKnownNodes(), a.former.nodes...) {
+	for _, node := range append(a.directory.listKnownNodes(), a.confirmer.getFormerNodes()...) {
 		if !a.isSelf(node) {
 			records = append(records, node.NodeRecord)
 		}
@@ -34,29 +38,29 @@ func (a *Agent) ListFormerNodes() (records FormerNodes) {
 }
 
 // advanceFormerNodes forgets a node whose URL has a lease in the new store, and all of them once none can have a permit.
-func (a *Agent) advanceFormerNodes() {
-	a.former.nodes = slices.DeleteFunc(a.former.nodes, func(former *nodeEntry) bool {
+func (c *confirmer) advanceFormerNodes() {
+	c.former.nodes = slices.DeleteFunc(c.former.nodes, func(former *nodeEntry) bool {
 		isSuccessor := func(node *nodeEntry) bool {
 			return node.URL == former.URL && !node.renewedAt.IsZero()
 		}
-		return a.uptime > addClockDrift(permit.MaxStorelessDuration) || slices.ContainsFunc(a.directory.listKnownNodes(), isSuccessor)
+		return c.uptime > addClockDrift(permit.MaxStorelessDuration) || slices.ContainsFunc(c.directory.listKnownNodes(), isSuccessor)
 	})
-	if a.former.confirmation.advance(a.uptime, a.former.nodes); a.former.confirmation.isComplete {
-		a.former.nodes = nil
+	if c.former.confirmation.advance(c.uptime, c.former.nodes); c.former.confirmation.isComplete {
+		c.former.nodes = nil
 	}
 }
 
 // describeFormerNodes names the nodes of a lost store that may still forward, and a registered node that knows them.
 // The sweep of that node's record ends the wait, so that a restart is the remedy for nodes that have stopped for good.
-func (a *Agent) describeFormerNodes() (names []string, survivor string) {
-	for _, node := range a.former.nodes {
+func (c *confirmer) describeFormerNodes() (names []string, survivor string) {
+	for _, node := range c.former.nodes {
 		names = append(names, node.Name)
 	}
 	if len(names) > 0 {
-		return names, a.self.Name
+		return names, c.self.Name
 	}
-	for _, node := range a.directory.nodes {
-		if node.HasFormerNodes && !a.isSelf(node) {
+	for _, node := range c.directory.nodes {
+		if node.HasFormerNodes && !c.isSelf(node) {
 			names, survivor = append(names, "former peers of "+node.Name), max(survivor, node.Name)
 		}
 	}

@@ -27,27 +27,27 @@ func (b *handoverBatch) getHandover(target store.Node, reason store.ClaimReason)
 	return &(*b)[index].Handover
 }
 
-func (a *Agent) handleRoomHandover(input RoomHandover) {
-	running, move, target := a.findRunning(input.Room), a.moves[input.Room.Name], input.Handover.Target
+func (m *mover) handleRoomHandover(input RoomHandover) {
+	running, move, target := m.findRunning(input.Room), m.moves[input.Room.Name], input.Handover.Target
 	if running == nil {
 		return
 	}
 	running.handoverTarget = target
-	a.sendStatus(running)
+	m.host.sendStatus(running)
 	switch {
-	case !input.Handover.IsPrepared || a.uptime < running.claimDeadline:
+	case !input.Handover.IsPrepared || m.uptime < running.claimDeadline:
 	case move == nil || *target != move.target:
-	case a.isDraining && a.drain.TryStartClaim(a.uptime, a.describeDrainRoom(running), input.Handover.UnlinkedCount, a.describeTargets()),
-		!a.isDraining && a.uptime < move.deadline:
-		a.emit(SendToRoom{Room: running.id.Name, Input: replica.HoldNewStreams{}})
-		a.requestClaim(running, move.target, move.reason, input.Handover.LinkLimits)
+	case m.isDraining && m.drain.TryStartClaim(m.uptime, m.describeDrainRoom(running), input.Handover.UnlinkedCount, m.describeTargets()),
+		!m.isDraining && m.uptime < move.deadline:
+		m.emit(SendToRoom{Room: running.id.Name, Input: replica.HoldNewStreams{}})
+		m.askToClaim(running, move.target, move.reason, input.Handover.LinkLimits)
 	}
 }
 
-func (a *Agent) requestClaim(running *runningRoom, target store.Node, reason store.ClaimReason, limits replica.LinkLimits) {
-	running.claimDeadline, running.isClaimRequested = a.uptime+handoverTimeout, true
-	handover := a.handovers.getHandover(target, reason)
-	if move := a.moves[running.id.Name]; a.config.Region != "" && move != nil && move.target == target && move.request != nil && move.request.TargetName != "" {
+func (m *mover) askToClaim(running *runningRoom, target store.Node, reason store.ClaimReason, limits replica.LinkLimits) {
+	running.claimDeadline, running.isClaimRequested = m.uptime+handoverTimeout, true
+	handover := m.handovers.getHandover(target, reason)
+	if move := m.moves[running.id.Name]; m.config.Region != "" && move != nil && move.target == target && move.request != nil && move.request.TargetName != "" {
 		handover.RelocatedRooms = append(handover.RelocatedRooms, running.id.Name)
 	}
 	if handover.Rooms = append(handover.Rooms, running.id); len(limits) == 0 {
@@ -59,29 +59,28 @@ func (a *Agent) requestClaim(running *runningRoom, target store.Node, reason sto
 	handover.LinkLimits[running.id.Name] = limits
 }
 
-func (a *Agent) sendHandovers() {
-	for _, send := range a.handovers {
-		a.emit(send)
+func (m *mover) sendHandovers() {
+	for _, send := range m.handovers {
+		m.emit(send)
 	}
-	a.handovers = nil
+	m.handovers = nil
 }
 
-func (a *Agent) handleHandover(handover Handover) {
-	a.handleOffers(handover)
+func (m *mover) handleHandover(handover Handover) {
+	m.handleOffers(handover)
 	for _, id := range handover.Rooms {
 		// The sender lacks the store, so it cannot judge the lateness or the budget. It repeats the request.
-		if handover.Reason == store.ClaimIsolated && !a.tryOptionalClaim(id.Name) {
+		if handover.Reason == store.ClaimIsolated && !m.takeovers.tryOptionalClaim(id.Name) {
 			continue
 		}
-		a.planner.ReleaseReservation(id.Name)
-		route := a.getRoute(id.Name)
-		a.setPendingLoad(route, a.predictRoomLoad(id.Name))
-		route.requestedClaim, route.negotiationDeadline = a.buildClaim(id, handover.Reason, nil), a.uptime+negotiationWaitTimeout
+		m.planner.ReleaseReservation(id.Name)
+		claim := m.buildClaim(id, handover.Reason, nil)
 		if slices.Contains(handover.RelocatedRooms, id.Name) {
-			route.requestedClaim.HomeRegion = a.config.Region
+			claim.HomeRegion = m.config.Region
 		}
-		if a.isStandby(id.Name) {
-			a.emit(SendToRoom{Room: id.Name, Input: replica.ExpectHandover{LinkLimits: handover.LinkLimits[id.Name]}})
+		m.router.requestPlannedClaim(claim)
+		if m.isStandby(id.Name) {
+			m.emit(SendToRoom{Room: id.Name, Input: replica.ExpectHandover{LinkLimits: handover.LinkLimits[id.Name]}})
 		}
 	}
 }

@@ -20,7 +20,9 @@ type HedgeAudio struct {
 
 func (HedgeAudio) isEffect() {}
 
-func (input NodeLate) applyTo(a *Agent) {
+func (input NodeLate) applyTo(a *Agent) { a.recordLateness(input) }
+
+func (a *Agent) recordLateness(input NodeLate) {
 	// A silent media port is reported with health.LateTimeout, however long it lasts.
 	if node := a.directory.nodes[input.Incarnation]; node != nil && input.Silence > health.LateTimeout {
 		node.lateSince = a.uptime - input.Silence
@@ -38,7 +40,7 @@ func (input NodeLate) applyTo(a *Agent) {
 		slices.Sort(rooms)
 		a.emit(HedgeAudio{Rooms: rooms, Silence: input.Silence})
 		if input.IsMediaSilent {
-			a.getSuspect(a.directory.getOwner(rooms[0]).Owner).cutOff.watchedUntil = a.uptime + cutOffWatchDuration
+			a.takeovers.startCutOffWatch(a.directory.getOwner(rooms[0]).Owner)
 		}
 	}
 }

@@ -160,25 +160,24 @@ type ProbeResult struct {
 	Reply *reachability.Reply
 }
 
-func (input Probe) applyTo(a *Agent)         { a.deliverWaitingRooms(input.Waiting, false) }
-func (input Handover) applyTo(a *Agent)      { a.handleHandover(input) }
-func (input Route) applyTo(a *Agent)         { a.handleRoute(input) }
-func (input Disconnect) applyTo(a *Agent)    { a.withdrawHello(input.Room, input.Connection) }
-func (input RoomHandover) applyTo(a *Agent)  { a.handleRoomHandover(input) }
-func (input Drain) applyTo(a *Agent)         { a.handleDrain(input) }
-func (Undrain) applyTo(a *Agent)             { a.handleUndrain() }
-func (input MoveRoom) applyTo(a *Agent)      { a.handleMoveRoom(input) }
+func (input Probe) applyTo(a *Agent)         { a.reporter.deliverWaitingRooms(input.Waiting, false) }
+func (input Handover) applyTo(a *Agent)      { a.mover.handleHandover(input) }
+func (input Route) applyTo(a *Agent)         { a.router.handleRoute(input) }
+func (input Disconnect) applyTo(a *Agent)    { a.router.withdrawHello(input.Room, input.Connection) }
+func (input RoomHandover) applyTo(a *Agent)  { a.mover.handleRoomHandover(input) }
+func (input Drain) applyTo(a *Agent)         { a.mover.handleDrain(input) }
+func (Undrain) applyTo(a *Agent)             { a.mover.handleUndrain() }
+func (input MoveRoom) applyTo(a *Agent)      { a.mover.handleMoveRoom(input) }
 func (input OpenRoom) applyTo(a *Agent)      { a.handleOpenRoom(input) }
 func (input MediaOverload) applyTo(a *Agent) { a.overloaded = input.Overloaded }
 func (input WatchResult) applyTo(a *Agent) {
-	a.reports.recordPublished(input)
-	a.canceledJoins.recordPublished(a.uptime, input.published)
+	a.reporter.recordPublished(input)
 	a.handleWatchResult(input.Update)
 }
 func (input RenewLeaseResult) applyTo(a *Agent) {
 	a.leases.RecordRenewal(a.now, a.uptime, input.Revision, input.RequestedAt)
 }
-func (PutNodeResult) applyTo(a *Agent)            { a.record.finish() }
-func (input GetOwnershipResult) applyTo(a *Agent) { a.handleGetOwnershipResult(input) }
-func (input ClaimResult) applyTo(a *Agent)        { a.handleClaimResult(input) }
-func (input ProbeResult) applyTo(a *Agent)        { a.handleProbeResult(input) }
+func (PutNodeResult) applyTo(a *Agent)            { a.registrar.finishWrite() }
+func (input GetOwnershipResult) applyTo(a *Agent) { a.router.handleGetOwnershipResult(input) }
+func (input ClaimResult) applyTo(a *Agent)        { a.router.handleClaimResult(input) }
+func (input ProbeResult) applyTo(a *Agent)        { a.takeovers.handleProbeResult(input) }

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"maps"
 	"slices"
 	"time"
 )
@@ -76,24 +75,22 @@ func (i *isolation) survey(now time.Duration, peers []*nodeEntry) (called []*nod
 	return append(called, first)
 }
 
-func (a *Agent) detectIsolation() {
-	previous := a.isolation.isolationStatus
+func (v *voter) getIsolation() isolationStatus { return v.isolation.isolationStatus }
+
+// detectIsolation reports whether the result of getIsolation has changed.
+func (v *voter) detectIsolation() (hasChanged bool) {
+	previous := v.isolation.isolationStatus
 	switch {
-	case !a.degraded || a.uptime-a.degradedChangedAt < surveyDelay:
-		a.isolation = isolation{}
-	case a.uptime >= a.isolation.nextSurveyAt:
-		a.isolation.nextSurveyAt = a.uptime + surveyInterval
-		for _, node := range a.isolation.survey(a.uptime, a.listOtherNodes()) {
-			a.getExchangeTarget(node.Node).isVoteDue = true
+	case !v.degraded || v.uptime-v.degradedChangedAt < surveyDelay:
+		v.isolation = isolation{}
+	case v.uptime >= v.isolation.nextSurveyAt:
+		v.isolation.nextSurveyAt = v.uptime + surveyInterval
+		for _, node := range v.isolation.survey(v.uptime, v.listOtherNodes()) {
+			v.getExchangeTarget(node.Node).isVoteDue = true
 		}
 	}
-	if a.isolation.isIsolated = a.degraded && !a.permit.IsValid(a.now); a.isolation.isIsolated {
-		a.isolation.searchURL = ""
+	if v.isolation.isIsolated = v.degraded && !v.permit.IsValid(v.now); v.isolation.isIsolated {
+		v.isolation.searchURL = ""
 	}
-	a.nodesChanged = a.nodesChanged || a.isolation.isolationStatus != previous
-}
-
-// listOtherNodes returns the other registered nodes, in an order that differs from node to node.
-func (a *Agent) listOtherNodes() []*nodeEntry {
-	return slices.DeleteFunc(slices.SortedFunc(maps.Values(a.directory.nodes), orderByHash(a.self.Incarnation)), a.isSelf)
+	return v.isolation.isolationStatus != previous
 }

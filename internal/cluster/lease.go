@@ -13,30 +13,30 @@ import (
 const maxIsolationDuration = lease.OrphanTimeout - sweepInterval
 
 // readLeases requests the lease list, unless it has just been requested.
-func (a *Agent) readLeases() {
-	if a.leases.TryStartRead(a.now, a.uptime) {
-		a.emit(ListLeases{})
+func (v *view) readLeases() {
+	if v.leases.TryStartRead(v.now, v.uptime) {
+		v.emit(ListLeases{})
 	}
 }
 
-func (a *Agent) hasCurrentLease(node *nodeEntry) bool {
-	return a.leases.IsCurrent(node.Incarnation)
+func (v *view) hasCurrentLease(node *nodeEntry) bool {
+	return v.leases.IsCurrent(node.Incarnation)
 }
 
 // recordLeases reports whether a node has lapsed, or has renewed a lease that had lapsed.
-func (a *Agent) recordLeases(result ListLeasesResult) (hasChanged bool) {
-	if a.leases.RecordRead(result.Leases, result.Err); result.Err != nil {
+func (v *view) recordLeases(result ListLeasesResult) (hasChanged bool) {
+	if v.leases.RecordRead(result.Leases, result.Err); result.Err != nil {
 		return false
 	}
-	nodes := a.directory.nodes
-	lateCount := a.leases.CountLapsed(maps.Keys(nodes), lease.Timeout) - a.leases.CountLapsed(maps.Keys(nodes), lease.OrphanTimeout)
-	a.isLatenessCommon = planner.IsCommon(lateCount, len(nodes))
+	nodes := v.directory.nodes
+	lateCount := v.leases.CountLapsed(maps.Keys(nodes), lease.Timeout) - v.leases.CountLapsed(maps.Keys(nodes), lease.OrphanTimeout)
+	v.isLatenessCommon = planner.IsCommon(lateCount, len(nodes))
 	for incarnation, node := range nodes {
-		renewedAt := a.leases.GetLastRequestTime(result.Leases[incarnation])
+		renewedAt := v.leases.GetLastRequestTime(result.Leases[incarnation])
 		if node.refusal.recordRenewal(renewedAt); !renewedAt.IsZero() {
 			node.renewedAt = renewedAt
 		}
-		if hasLapsed := a.leases.FindLapse(incarnation, node.getLapseTimeout()) != nil; hasLapsed != node.hasLapsed {
+		if hasLapsed := v.leases.FindLapse(incarnation, node.getLapseTimeout()) != nil; hasLapsed != node.hasLapsed {
 			node.hasLapsed, hasChanged = hasLapsed, true
 		}
 	}
@@ -47,7 +47,7 @@ func (input ListLeasesResult) applyTo(a *Agent) {
 	if a.recordLeases(input) {
 		a.handleNodesChange()
 	}
-	a.claimFromIsolatedOwners()
+	a.takeovers.claimFromIsolatedOwners()
 }
 
 // getLapseTimeout returns the lease age from which the node takes no rooms. That replaces every standby on it, so a

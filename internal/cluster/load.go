@@ -6,7 +6,6 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
-	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
@@ -15,14 +14,6 @@ const (
 	// newRoomLoad stands for a room whose size is still unknown.
 	newRoomLoad     = 50
 	significantLoad = planner.SignificantLoad
-
-	// Every node watches every record, so the deliveries grow with the square of the node count. A node writes its record
-	// at most once per recordInterval, and once per minorChangeInterval while its load is within minorLoadChange of
-	// the published one, or its measured load within maxLoadJitter.
-	recordInterval      = time.Second
-	minorChangeInterval = 30 * time.Second
-	minorLoadChange     = 0.05
-	maxLoadJitter       = newRoomLoad / 2
 )
 
 // UsageSample is the Input that a driver delivers in every capacity.SampleInterval.
@@ -34,30 +25,74 @@ type UsageSample struct {
 }
 
 func (input UsageSample) applyTo(a *Agent) {
-	elapsed := input.Uptime - a.sampledAt
-	// A ticker that was late fires twice in quick succession.
-	if elapsed < capacity.SampleInterval/2 {
+	if !a.load.recordSample(input) {
 		return
 	}
-	a.sampledAt = input.Uptime
-	for name, local := range a.replicas {
-		current, isSampled := input.Rooms[local.id]
-		if running := a.running[name]; isSampled && running != nil {
+	for _, running := range a.listLargestRooms(func(running *runningRoom) bool { return running.load >= significantLoad }) {
+		if a.standbys.spreadStandby(running) {
+			a.sendStatus(running)
+		}
+	}
+}
+
+// loadTracker measures the load of the node's rooms and its capacity, and paces its joins.
+type loadTracker struct {
+	*view
+	standbys *standbyChooser
+
+	// runningLoad and participantCount are sums over the running rooms. pendingLoad is that of the claims in flight.
+	runningLoad, pendingLoad int64
+	participantCount         int
+	meter                    *capacity.Meter
+	joins                    capacity.JoinPacer
+	// sampledAt is the last UsageSample.Uptime.
+	sampledAt time.Duration
+}
+
+func newLoadTracker(shared *view, standbys *standbyChooser) *loadTracker {
+	limits := capacity.Limits{Capacity: shared.config.Capacity, LinkPacketRate: shared.config.LinkPacketRate, LinkBitrate: shared.config.LinkBitrate}
+	return &loadTracker{view: shared, standbys: standbys, meter: capacity.NewMeter(limits), joins: capacity.NewJoinPacer()}
+}
+
+func (l *loadTracker) getLoad() int64            { return l.runningLoad }
+func (l *loadTracker) getExpectedLoad() int64    { return l.runningLoad + l.pendingLoad }
+func (l *loadTracker) getExcessLoad() int64      { return l.meter.GetExcessLoad(l.runningLoad) }
+func (l *loadTracker) getCapacity() int64        { return l.meter.GetCapacity() }
+func (l *loadTracker) getParticipantCount() int  { return l.participantCount }
+func (l *loadTracker) isMeasured() bool          { return l.meter.HasSample() }
+func (l *loadTracker) isLinkLimited() bool       { return l.meter.IsLinkLimited() }
+func (l *loadTracker) addPendingLoad(load int64) { l.pendingLoad += load }
+
+// isSaturated reports whether the node must start no room.
+func (l *loadTracker) isSaturated() bool {
+	return l.meter.IsSaturated(l.getExpectedLoad()) || l.joins.IsBacklogged(l.now)
+}
+
+func (l *loadTracker) reserveJoin(joiner capacity.Joiner) (admissionTime time.Time, isReserved bool) {
+	return l.joins.ReserveJoin(l.now, joiner)
+}
+
+func (l *loadTracker) recordSample(sample UsageSample) (isRecorded bool) {
+	elapsed := sample.Uptime - l.sampledAt
+	// A ticker that was late fires twice in quick succession.
+	if elapsed < capacity.SampleInterval/2 {
+		return false
+	}
+	l.sampledAt = sample.Uptime
+	for name, local := range l.replicas {
+		current, isSampled := sample.Rooms[local.id]
+		if running := l.running[name]; isSampled && running != nil {
 			running.isMeasured = true
-			a.setRoomLoad(running, capacity.UpdateRoomLoad(running.load, capacity.RoomSample{
+			l.setRoomLoad(running, capacity.UpdateRoomLoad(running.load, capacity.RoomSample{
 				Previous: local.traffic, Current: current, Elapsed: elapsed,
 				ParticipantCount: running.size.ParticipantCount, SubscriptionCount: running.size.SubscriptionCount,
 			}))
 		}
 		local.traffic = current
 	}
-	a.meter.RecordSample(input.Node, elapsed, a.load)
-	a.joins.SetLimit(a.now, a.meter.GetJoinLimit(a.load))
-	for _, running := range a.listLargestRooms(func(running *runningRoom) bool { return running.load >= significantLoad }) {
-		if a.spreadStandby(running) {
-			a.sendStatus(running)
-		}
-	}
+	l.meter.RecordSample(sample.Node, elapsed, l.runningLoad)
+	l.joins.SetLimit(l.now, l.meter.GetJoinLimit(l.runningLoad))
+	return true
 }
 
 // EstimateLoad returns the load of a room whose traffic has not been measured yet.
@@ -69,37 +104,33 @@ func (a *Agent) handleRoomSize(running *runningRoom, size replica.Size) {
 	if size == running.size {
 		return
 	}
-	a.setRoomSize(running, size)
+	a.load.setRoomSize(running, size)
 	if !running.isMeasured {
-		a.setRoomLoad(running, EstimateLoad(size))
+		a.load.setRoomLoad(running, EstimateLoad(size))
 	}
-	if a.spreadStandby(running) {
+	if a.standbys.spreadStandby(running) {
 		a.sendStatus(running)
 	}
 }
 
-func (a *Agent) setRoomSize(running *runningRoom, size replica.Size) {
-	a.participantCount += size.ParticipantCount - running.size.ParticipantCount
+func (l *loadTracker) setRoomSize(running *runningRoom, size replica.Size) {
+	l.participantCount += size.ParticipantCount - running.size.ParticipantCount
+	if running.size.RelayURL == "" {
+		running.relayedSince = l.uptime
+	}
 	running.size = size
-	a.relays.recordRoomSize(a.uptime, running.id.Name, size)
 }
 
-func (a *Agent) setRoomLoad(running *runningRoom, load int64) {
-	a.load += load - running.load
-	a.addToShare(running.standbyURL, load-running.load)
+func (l *loadTracker) setRoomLoad(running *runningRoom, load int64) {
+	l.runningLoad += load - running.load
+	l.standbys.addToShare(running.standbyURL, load-running.load)
 	running.load = load
 }
 
-// setPendingLoad counts load for a claim of route that is in flight. A load of 0 ends that.
-func (a *Agent) setPendingLoad(route *route, load int64) {
-	a.pendingLoad += load - route.pendingLoad
-	route.pendingLoad = load
-}
-
 // predictRoomLoad returns the load that the room name will add to this node.
-func (a *Agent) predictRoomLoad(name string) int64 {
-	switch local := a.replicas[name]; {
-	case a.running[name] != nil:
+func (l *loadTracker) predictRoomLoad(name string) int64 {
+	switch local := l.replicas[name]; {
+	case l.running[name] != nil:
 		return 0
 	case local != nil && local.fedLoad > 0:
 		return local.fedLoad
@@ -108,44 +139,20 @@ func (a *Agent) predictRoomLoad(name string) int64 {
 	}
 }
 
-func (a *Agent) buildRecord() store.NodeRecord {
-	record := store.NodeRecord{
-		Node: a.self, Version: a.config.Version, Draining: a.isDraining,
-		Load: a.load + a.pendingLoad, Capacity: a.meter.GetCapacity(), Overloaded: a.overloaded, Stalling: a.isStalling(),
-		ConfiguredCapacity: a.config.Capacity, LinkLimited: a.meter.IsLinkLimited(), Host: a.config.Host, Zone: a.config.Zone, Region: a.config.Region,
-		Quorum: a.directory.quorum, WaitingSessions: a.reports.encoded, ReadsReports: true, MediaAddresses: a.relays.ownAddresses,
-		KnownSweepRevision: a.directory.sweepRevision, PeerSocket: a.config.PeerSocket, HasFormerNodes: len(a.former.nodes) > 0,
-	}
-	if a.isDraining {
-		record.DrainingRoomCount = a.Status().Rooms
-	}
-	return record
-}
-
-// publishRecord writes the node's record if the stored one is outdated, or was removed by a sweep
-// while the node was paused.
-func (a *Agent) publishRecord() {
-	// An outdated quorum would prevent the confirmation of moderation if this node failed now. The rooms that a
-	// stall has just moved are protected from the next one only once the other nodes know of it.
-	if a.directory.quorum > a.writtenRecord.Quorum || a.isStalling() && !a.writtenRecord.Stalling {
-		a.record.nextAt = 0
-	}
-	if a.isRecordOutdated() && a.record.tryStart(a.uptime, recordInterval) {
-		a.writtenRecord, a.recordWrittenAt = a.buildRecord(), a.uptime
-		a.emit(PutNode{Record: a.writtenRecord})
+// describeSelf includes the load of the claims in flight.
+func (l *loadTracker) describeSelf() planner.Node {
+	return planner.Node{
+		ID: l.self.Incarnation, Load: l.getExpectedLoad(), Capacity: l.meter.GetCapacity(), ConfiguredCapacity: l.config.Capacity,
+		IsHealthy: !l.overloaded && !l.isStalling(),
 	}
 }
 
-func (a *Agent) isRecordOutdated() bool {
-	stored, current := a.directory.nodes[a.self.Incarnation], a.buildRecord()
-	if stored == nil {
-		return true
+// describeTakeover returns what the planner needs to decide this node's claim of the room name.
+func (l *loadTracker) describeTakeover(name string) planner.Takeover {
+	owner, local := l.directory.nodes[l.directory.getOwner(name).Owner.Incarnation], l.replicas[name]
+	return planner.Takeover{
+		Room: name, Load: l.predictRoomLoad(name), IsMeasured: local != nil && local.fedLoad > 0,
+		Self:              l.describeSelf(),
+		IsOwnerOverloaded: owner != nil && owner.Overloaded, IsLatenessCommon: l.isLatenessCommon,
 	}
-	loadChange := max(current.Load-stored.Load, stored.Load-current.Load)
-	isJitter := a.meter.HasSample() && loadChange < maxLoadJitter && stored.Load > 0 && current.Load > 0
-	isMinor := float64(loadChange) < minorLoadChange*float64(stored.Load) || isJitter
-	if isMinor && a.uptime-a.recordWrittenAt < minorChangeInterval {
-		current.Load = stored.Load
-	}
-	return current != stored.NodeRecord || current.Quorum != a.writtenRecord.Quorum
 }

@@ -13,8 +13,8 @@ import (
 // under knownEpoch, and the claim of any other node retires local again.
 func (a *Agent) recoverLostClaim(local *localReplica) {
 	name := local.id.Room
-	if route := a.getRoute(name); !route.operation.inFlight {
-		route.requestedClaim = a.buildClaim(RoomID{Name: name, Epoch: local.knownEpoch}, store.ClaimOrphan, nil)
+	if !a.router.hasOperation(name) {
+		a.router.requestClaim(a.buildClaim(RoomID{Name: name, Epoch: local.knownEpoch}, store.ClaimOrphan, nil))
 	}
 	switch {
 	case !a.permit.IsValid(a.now):

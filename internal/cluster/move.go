@@ -24,7 +24,33 @@ var (
 	ErrMoveFailed     = errors.New("room was not handed over")
 )
 
-// move is the agent's part of handing a running room over, for a drain, a MoveRoom or rebalancing.
+// mover carries out the moves that the planner decides, at their source and at their target.
+type mover struct {
+	*view
+	host      moverHost
+	planner   *planner.Planner
+	load      *loadTracker
+	registrar *registrar
+	standbys  *standbyChooser
+	reporter  *reporter
+	router    *router
+	takeovers *takeovers
+
+	moves     map[string]*move // by the name of a running room
+	handovers handoverBatch
+	// drain is nil unless the node is draining.
+	drain               *planner.Drain
+	drainCommands       drainHistory
+	nextClaimerSearchAt time.Duration
+}
+
+type moverHost interface {
+	standbyHost
+	pollClaimers(peer store.Node)
+	reclaimRoom(running *runningRoom)
+}
+
+// move is the mover's part of handing a running room over, for a drain, a MoveRoom or rebalancing.
 type move struct {
 	target store.Node
 	reason store.ClaimReason
@@ -36,111 +62,111 @@ type move struct {
 	cancelReason string
 }
 
-func (a *Agent) handleMoveRoom(request MoveRoom) {
-	result, running := MoveFinished{RequestID: request.RequestID}, a.running[request.Room]
+func (m *mover) handleMoveRoom(request MoveRoom) {
+	result, running := MoveFinished{RequestID: request.RequestID}, m.running[request.Room]
 	if running == nil {
-		result.Err = fmt.Errorf("%w: node %q, room %q", ErrNotOwner, a.self.Name, request.Room)
-	} else if !running.moveCommands.TryAdmit(a.getCommandClock(), running.id.Epoch, request.Revision) {
-		result.Err = a.newStaleCommandError(request.Revision)
+		result.Err = fmt.Errorf("%w: node %q, room %q", ErrNotOwner, m.self.Name, request.Room)
+	} else if !running.moveCommands.TryAdmit(m.getCommandClock(), running.id.Epoch, request.Revision) {
+		result.Err = m.newStaleCommandError(request.Revision)
 	}
 	switch {
 	case result.Err != nil:
 	case slices.Contains(running.refusedMoveIDs, request.ReceiptID):
 		// The sender of the earlier attempt may be saving its error as the result.
 		result.Err = fmt.Errorf("%w: an earlier request with this idempotency key found none", ErrNoTarget)
-	case a.moves[request.Room] != nil:
-		result.Err = fmt.Errorf("%w to node %q, and waits until every client has connected there", ErrMoveInProgress, a.moves[request.Room].target.Name)
-	case request.TargetName == a.self.Name || request.TargetName == a.self.Incarnation:
-		result.Ownership = a.directory.getOwner(request.Room).Ownership
+	case m.moves[request.Room] != nil:
+		result.Err = fmt.Errorf("%w to node %q, and waits until every client has connected there", ErrMoveInProgress, m.moves[request.Room].target.Name)
+	case request.TargetName == m.self.Name || request.TargetName == m.self.Incarnation:
+		result.Ownership = m.directory.getOwner(request.Room).Ownership
 	default:
 		var target *nodeEntry
-		if target, result.Err = a.findMoveTarget(request.TargetName); result.Err == nil {
-			a.startMove(running, target.Node, store.ClaimHandover).request = &request
+		if target, result.Err = m.findMoveTarget(request.TargetName); result.Err == nil {
+			m.startMove(running, target.Node, store.ClaimHandover).request = &request
 			return
 		}
 		if excessCount := max(len(running.refusedMoveIDs)+1-maxRefusedMoves, 0); request.ReceiptID != "" {
 			running.refusedMoveIDs = append(running.refusedMoveIDs[excessCount:], request.ReceiptID)
 		}
 	}
-	a.emit(result)
+	m.emit(result)
 }
 
 // findMoveTarget returns the peer with the given name or incarnation or, if name is empty, the least utilized one of this region.
-func (a *Agent) findMoveTarget(name string) (*nodeEntry, error) {
+func (m *mover) findMoveTarget(name string) (*nodeEntry, error) {
 	if name != "" {
-		if target := findNode(a.peers, func(node *nodeEntry) bool { return node.Name == name || node.Incarnation == name }); target != nil {
+		if target := findNode(m.peers, func(node *nodeEntry) bool { return node.Name == name || node.Incarnation == name }); target != nil {
 			return target, nil
 		}
 		return nil, fmt.Errorf("%w: node %q is unknown, draining or not renewing its lease", ErrNoTarget, name)
 	}
-	if id := planner.SelectIdlestTarget(a.describeTargets()); id != "" {
-		return a.directory.nodes[id], nil
+	if id := planner.SelectIdlestTarget(m.describeTargets()); id != "" {
+		return m.directory.nodes[id], nil
 	}
 	return nil, fmt.Errorf("%w: no other node has spare capacity", ErrNoTarget)
 }
 
 // startMove starts a handover that takes place only if the room's clients can connect to target.
-func (a *Agent) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
-	started := &move{target: target, reason: reason, deadline: a.uptime + planner.MoveTimeout}
+func (m *mover) startMove(running *runningRoom, target store.Node, reason store.ClaimReason) *move {
+	started := &move{target: target, reason: reason, deadline: m.uptime + planner.MoveTimeout}
 	// The first feed and the clients' handshakes each take that much longer with another region.
-	started.deadline += 2 * a.regions.getCallDelay(a.directory.nodes[target.Incarnation])
-	a.moves[running.id.Name] = started
-	a.emit(SendToRoom{Room: running.id.Name, Input: replica.PrepareHandover{Target: target, Optional: true}})
+	started.deadline += 2 * m.regions.getCallDelay(m.directory.nodes[target.Incarnation])
+	m.moves[running.id.Name] = started
+	m.emit(SendToRoom{Room: running.id.Name, Input: replica.PrepareHandover{Target: target, Optional: true}})
 	return started
 }
 
 // expireMoves cancels the moves that cannot complete. It lets a requested claim time out first.
-func (a *Agent) expireMoves() {
-	if len(a.moves) == 0 || a.isDraining {
+func (m *mover) expireMoves() {
+	if len(m.moves) == 0 || m.isDraining {
 		return
 	}
-	for _, name := range slices.Sorted(maps.Keys(a.moves)) {
-		switch running, move := a.running[name], a.moves[name]; {
+	for _, name := range slices.Sorted(maps.Keys(m.moves)) {
+		switch running, move := m.running[name], m.moves[name]; {
 		case move.cancelReason != "":
-			a.reclaimRoom(running)
-		case a.uptime < running.claimDeadline:
-		case !a.canTakeRooms(move.target.Incarnation):
-			a.cancelMove(running, "is draining or not renewing its lease")
-		case a.uptime >= move.deadline:
-			a.cancelMove(running, fmt.Sprint("was not reached by every client, or did not claim, within ", planner.MoveTimeout))
+			m.host.reclaimRoom(running)
+		case m.uptime < running.claimDeadline:
+		case !m.canTakeRooms(move.target.Incarnation):
+			m.cancelMove(running, "is draining or not renewing its lease")
+		case m.uptime >= move.deadline:
+			m.cancelMove(running, fmt.Sprint("was not reached by every client, or did not claim, within ", planner.MoveTimeout))
 		}
 	}
 }
 
 // cancelMove cannot recall a Handover. If one was sent, the move ends with the next claim: the target's, or this node's.
-func (a *Agent) cancelMove(running *runningRoom, targetProblem string) {
-	a.emit(SendToRoom{Room: running.id.Name, Input: replica.CancelHandover{}})
+func (m *mover) cancelMove(running *runningRoom, targetProblem string) {
+	m.emit(SendToRoom{Room: running.id.Name, Input: replica.CancelHandover{}})
 	// A RoomHandover that crosses the cancellation must request no claim.
-	running.claimDeadline = a.uptime + handoverTimeout
+	running.claimDeadline = m.uptime + handoverTimeout
 	if running.isClaimRequested {
-		a.moves[running.id.Name].cancelReason = targetProblem
-		a.reclaimRoom(running)
+		m.moves[running.id.Name].cancelReason = targetProblem
+		m.host.reclaimRoom(running)
 		return
 	}
-	a.finishMove(running.id.Name, targetProblem)
+	m.finishMove(running.id.Name, targetProblem)
 }
 
 // endMoveOfRemovedRoom takes a room that no longer runs here.
-func (a *Agent) endMoveOfRemovedRoom(name string) {
-	if move := a.moves[name]; a.isDraining {
-		a.drain.RemoveRoom(a.uptime, name, move != nil && a.directory.getOwner(name).Owner == move.target)
+func (m *mover) endMoveOfRemovedRoom(name string) {
+	if move := m.moves[name]; m.isDraining {
+		m.drain.RemoveRoom(m.uptime, name, move != nil && m.directory.getOwner(name).Owner == move.target)
 	}
-	a.finishMove(name, "had not claimed when the room stopped or moved elsewhere")
+	m.finishMove(name, "had not claimed when the room stopped or moved elsewhere")
 }
 
 // finishMove ends the room's move, if it has one. It has succeeded if the target owns the room.
-func (a *Agent) finishMove(name, targetProblem string) {
-	move := a.moves[name]
-	delete(a.moves, name)
+func (m *mover) finishMove(name, targetProblem string) {
+	move := m.moves[name]
+	delete(m.moves, name)
 	if move == nil || move.request == nil {
 		return
 	}
-	entry := a.directory.getOwner(name)
+	entry := m.directory.getOwner(name)
 	result := MoveFinished{RequestID: move.request.RequestID}
 	if entry.Owner == move.target {
 		result.Ownership = entry.Ownership
 	} else {
 		result.Err = fmt.Errorf("%w: node %q %s", ErrMoveFailed, move.target.Name, cmp.Or(move.cancelReason, targetProblem))
 	}
-	a.emit(result)
+	m.emit(result)
 }

@@ -91,11 +91,6 @@ func findNode(nodes []*nodeEntry, matches func(*nodeEntry) bool) *nodeEntry {
 	return nil
 }
 
-func (a *Agent) canTakeRooms(incarnation string) bool {
-	node := a.directory.nodes[incarnation]
-	return node != nil && !node.Draining && !node.hasLapsed
-}
-
 // handleNodesChange runs when a node has come, left, lapsed, recovered, or begun or ceased to drain or stall.
 func (a *Agent) handleNodesChange() {
 	a.nodesChanged = true
@@ -110,8 +105,8 @@ func (a *Agent) handleNodesChange() {
 	for _, node := range a.peers {
 		a.peersByURL[node.URL] = node
 	}
-	a.relays.setNodes(a.listOtherNodes(), a.self.URL)
-	a.selectPartners()
+	a.router.updateRelays()
+	a.standbys.selectPartners()
 	a.planner.PostponeRebalancing(a.uptime + getRebalanceDelay(previousPeers, a.peers))
 }
 

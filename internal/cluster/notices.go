@@ -26,15 +26,15 @@ type notices struct {
 }
 
 // takeSilentOwners returns those of owners and suspects that a notice must name now.
-func (n *notices) takeSilentOwners(now time.Duration, owners []string, suspects map[string]*suspect) []string {
+func (n *notices) takeSilentOwners(now time.Duration, owners []string, suspects map[string]bool) []string {
 	if !n.isDue || now < n.nextAt {
 		return nil
 	}
 	owners = slices.AppendSeq(owners, maps.Keys(suspects))
 	slices.Sort(owners)
 	owners = slices.DeleteFunc(slices.Compact(owners), func(incarnation string) bool {
-		probed := suspects[incarnation]
-		return probed != nil && (probed.crashed || probed.isAnswering)
+		isSilent, isProbed := suspects[incarnation]
+		return isProbed && !isSilent
 	})
 	if n.isDue = false; len(owners) > 0 {
 		n.nextAt = now + noticeInterval

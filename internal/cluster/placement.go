@@ -10,9 +10,9 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-func (a *Agent) describeForPlacement(node *nodeEntry) placement.Node {
+func (v *view) describeForPlacement(node *nodeEntry) placement.Node {
 	return placement.Node{
-		NodeRecord: &node.NodeRecord, IsActive: !node.Draining && !node.hasLapsed, HasCurrentLease: a.hasCurrentLease(node),
+		NodeRecord: &node.NodeRecord, IsActive: !node.Draining && !node.hasLapsed, HasCurrentLease: v.hasCurrentLease(node),
 		IsHeard: node.isHeard, IsSuspected: node.isSuspected, RoundTrip: node.roundTrip,
 	}
 }
@@ -42,10 +42,6 @@ func (a *Agent) handleOpenRoom(request OpenRoom) {
 	if target, isFound := a.describeCluster().PlaceEmptyRoom(request.Room); isFound {
 		a.emit(SendHandover{Target: target, Handover: Handover{Reason: store.ClaimCreate, Rooms: []RoomID{{Name: request.Room}}}})
 	}
-}
-
-func (a *Agent) isSelf(node *nodeEntry) bool {
-	return node.Incarnation == a.self.Incarnation
 }
 
 func hasSpareCapacity(node *nodeEntry) bool {

@@ -111,19 +111,19 @@ func (a *Agent) advanceRegions() {
 	}
 	if a.uptime >= r.nextBalanceAt || a.nodesChanged {
 		r.nextBalanceAt = a.uptime + recoveryBalanceInterval
-		a.balanceRecoveryNodes()
+		a.standbys.balanceRecoveryNodes()
 	}
 }
 
-func (a *Agent) balanceRecoveryNodes() {
-	r := &a.regions
+func (c *standbyChooser) balanceRecoveryNodes() {
+	r := &c.regions
 	var partners []placement.Node
-	for _, node := range a.partners {
+	for _, node := range c.partners {
 		if !r.isLocal(node) {
-			partners = append(partners, a.describeForPlacement(node))
+			partners = append(partners, c.describeForPlacement(node))
 		}
 	}
-	running := a.listLargestRooms(func(*runningRoom) bool { return true })
+	running := c.listLargestRooms(func(*runningRoom) bool { return true })
 	rooms := make([]placement.RecoveryRoom, len(running))
 	for index, room := range running {
 		rooms[index] = placement.RecoveryRoom{Load: room.load + newRoomLoad, URL: room.recoveryURL}
@@ -136,51 +136,51 @@ func (a *Agent) balanceRecoveryNodes() {
 		}
 		if rooms[index].URL != room.recoveryURL {
 			room.recoveryURL = rooms[index].URL
-			a.sendStatus(room)
+			c.host.sendStatus(room)
 		}
 	}
 }
 
 // hasLostBothReplicas reports whether the owner of a room and its standby are in a lost region. The client that waits
 // tells that from a cut between the regions. A join names no standby, which is in the owner's region if that has another node.
-func (a *Agent) hasLostBothReplicas(owner store.Node, waiting waitingClient) bool {
-	node := a.directory.nodes[owner.Incarnation]
-	if node == nil || !a.regions.IsLost(node.Region) {
+func (t *takeovers) hasLostBothReplicas(owner store.Node, waiting waitingClient) bool {
+	node := t.directory.nodes[owner.Incarnation]
+	if node == nil || !t.regions.IsLost(node.Region) {
 		return false
 	}
-	if standby := a.peersByURL[waiting.standbyURL]; standby != nil {
-		return a.regions.IsLost(standby.Region)
+	if standby := t.peersByURL[waiting.standbyURL]; standby != nil {
+		return t.regions.IsLost(standby.Region)
 	}
-	return waiting.standbyURL != a.self.URL && (waiting.standbyURL != "" || a.regions.Get(node.Region).NodeCount > 1)
+	return waiting.standbyURL != t.self.URL && (waiting.standbyURL != "" || t.regions.Get(node.Region).NodeCount > 1)
 }
 
 // buildHomeClaim returns a claim with the home region that the first join of a room gives it.
-func (a *Agent) buildHomeClaim(previous RoomID, reason store.ClaimReason, held *heldHello) *store.Claim {
-	claim := a.buildClaim(previous, reason, nil)
-	if claim.HomeRegion = cmp.Or(held.Claims.Region, a.config.Region); held.Claims.Node == a.self.Name {
-		claim.HomeRegion = a.config.Region
+func (r *router) buildHomeClaim(previous RoomID, reason store.ClaimReason, held *heldHello) *store.Claim {
+	claim := r.buildClaim(previous, reason, nil)
+	if claim.HomeRegion = cmp.Or(held.Claims.Region, r.config.Region); held.Claims.Node == r.self.Name {
+		claim.HomeRegion = r.config.Region
 	}
 	return claim
 }
 
 // awaitsHomeRegion reports whether held is the first join of a room that a moderation command has created.
-func (a *Agent) awaitsHomeRegion(entry ownerEntry, held *heldHello) bool {
-	running := a.running[entry.Room]
-	return a.config.Region != "" && entry.HomeRegion == "" && running.size.ParticipantCount == 0 && a.uptime-held.arrivedAt < homeClaimTimeout
+func (r *router) awaitsHomeRegion(entry ownerEntry, held *heldHello) bool {
+	running := r.running[entry.Room]
+	return r.config.Region != "" && entry.HomeRegion == "" && running.size.ParticipantCount == 0 && r.uptime-held.arrivedAt < homeClaimTimeout
 }
 
 // groupPeersByRegion returns planner.Snapshot.Peers and planner.Snapshot.RemoteRegions.
-func (a *Agent) groupPeersByRegion(describeNode func(*nodeEntry) planner.Node) (local []planner.Node, remote []planner.RemoteRegion) {
-	for _, node := range filterNodes(a.peers, a.regions.isLocal) {
+func (v *view) groupPeersByRegion(describeNode func(*nodeEntry) planner.Node) (local []planner.Node, remote []planner.RemoteRegion) {
+	for _, node := range filterNodes(v.peers, v.regions.isLocal) {
 		local = append(local, describeNode(node))
 	}
-	for _, region := range a.regions.ListNearest() {
+	for _, region := range v.regions.ListNearest() {
 		described := planner.RemoteRegion{Name: region.Name}
 		var nodes []placement.Node
-		for _, node := range filterNodes(a.peers, func(node *nodeEntry) bool { return node.Region == region.Name }) {
+		for _, node := range filterNodes(v.peers, func(node *nodeEntry) bool { return node.Region == region.Name }) {
 			peer := describeNode(node)
 			peer.IsHealthy = peer.IsHealthy && !region.IsLost()
-			described.Peers, nodes = append(described.Peers, peer), append(nodes, a.describeForPlacement(node))
+			described.Peers, nodes = append(described.Peers, peer), append(nodes, v.describeForPlacement(node))
 		}
 		described.AdmittedShare = placement.ComputeAdmittedShare(nodes)
 		remote = append(remote, described)

@@ -28,27 +28,18 @@ type OpenTunnel struct {
 
 func (OpenTunnel) isEffect() {}
 
-// relayState is what a node keeps for relayed media.
-type relayState struct {
-	// ownAddresses is this node's store.NodeRecord.MediaAddresses.
-	ownAddresses string
-	// nodes is the value of replica.Attach.Relays.
-	nodes []replica.Relay
-	// relayedSince has the running rooms with a replica.Size.RelayURL, by name.
-	relayedSince map[string]time.Duration
-}
-
-func newRelayState(ownAddresses []netip.AddrPort) relayState {
-	fields := make([]string, len(ownAddresses))
-	for index, address := range ownAddresses {
+func formatAddresses(addresses []netip.AddrPort) string {
+	fields := make([]string, len(addresses))
+	for index, address := range addresses {
 		fields[index] = address.String()
 	}
-	return relayState{ownAddresses: strings.Join(fields, " "), relayedSince: map[string]time.Duration{}}
+	return strings.Join(fields, " ")
 }
 
-func (r *relayState) setNodes(others []*nodeEntry, ownURL string) {
-	r.nodes = nil
-	for _, node := range others {
+// updateRelays runs after every change of the nodes.
+func (r *router) updateRelays() {
+	r.relays = nil
+	for _, node := range r.listOtherNodes() {
 		relay := replica.Relay{URL: node.URL}
 		for field := range strings.FieldsSeq(node.MediaAddresses) {
 			if address, err := netip.ParseAddrPort(field); err == nil {
@@ -56,18 +47,10 @@ func (r *relayState) setNodes(others []*nodeEntry, ownURL string) {
 			}
 		}
 		// A restarted node has several records until the sweep.
-		isListed := slices.ContainsFunc(r.nodes, func(other replica.Relay) bool { return other.URL == relay.URL })
-		if len(relay.MediaAddresses) > 0 && relay.URL != ownURL && !isListed {
-			r.nodes = append(r.nodes, relay)
+		isListed := slices.ContainsFunc(r.relays, func(other replica.Relay) bool { return other.URL == relay.URL })
+		if len(relay.MediaAddresses) > 0 && relay.URL != r.self.URL && !isListed {
+			r.relays = append(r.relays, relay)
 		}
-	}
-}
-
-func (r *relayState) recordRoomSize(now time.Duration, name string, size replica.Size) {
-	if _, isKnown := r.relayedSince[name]; size.RelayURL == "" {
-		delete(r.relayedSince, name)
-	} else if !isKnown {
-		r.relayedSince[name] = now
 	}
 }
 
@@ -78,45 +61,49 @@ func (n *nodeEntry) wasRecentlyOverloaded(now time.Duration) bool {
 
 // mayLoseProbes reports whether an overload that owner shares with many nodes explains its late probes, which a move
 // would not cure. It does not if the owner's heartbeats tell that its media port is silent.
-func (a *Agent) mayLoseProbes(owner *suspect) bool {
-	nodes, overloadedCount := a.directory.nodes, 0
-	if !nodes[owner.node.Incarnation].wasRecentlyOverloaded(a.uptime) || a.uptime < owner.cutOff.watchedUntil {
+func (t *takeovers) mayLoseProbes(owner *suspect) bool {
+	nodes, overloadedCount := t.directory.nodes, 0
+	if !nodes[owner.node.Incarnation].wasRecentlyOverloaded(t.uptime) || t.uptime < owner.cutOff.watchedUntil {
 		return false
 	}
 	for _, node := range nodes {
-		if node.wasRecentlyOverloaded(a.uptime) {
+		if node.wasRecentlyOverloaded(t.uptime) {
 			overloadedCount++
 		}
 	}
 	return planner.IsCommon(overloadedCount, len(nodes))
 }
 
+// needsRelay reports whether owner has named the session with hash in its last answer.
+func (t *takeovers) needsRelay(owner store.Node, hash room.SecretHash) bool {
+	return t.suspects[owner.Incarnation] != nil && t.suspects[owner.Incarnation].unheard[hash]
+}
+
 // tunnelIfUnheard tunnels held if owner has named its session. A connection passes at most one tunnel.
-func (a *Agent) tunnelIfUnheard(owner store.Node, held *heldHello) (isTunneled bool) {
-	suspect := a.suspects[owner.Incarnation]
-	if isTunneled = suspect != nil && suspect.unheard[held.secretHash] && held.Tunnel.URL == ""; isTunneled {
-		a.emit(OpenTunnel{Target: owner, Attach: held.Attach})
+func (r *router) tunnelIfUnheard(owner store.Node, held *heldHello) (isTunneled bool) {
+	if isTunneled = r.takeovers.needsRelay(owner, held.secretHash) && held.Tunnel.URL == ""; isTunneled {
+		r.emit(OpenTunnel{Target: owner, Attach: held.Attach})
 	}
 	return isTunneled
 }
 
 // tunnelToSuspect serves a Hello whose owner record this node cannot read. The client's last suspect is the owner, or redirects.
-func (a *Agent) tunnelToSuspect(roomName string, held *heldHello) (isTunneled bool) {
+func (r *router) tunnelToSuspect(roomName string, held *heldHello) (isTunneled bool) {
 	for _, incarnation := range slices.Backward(held.Hello.Suspects) {
-		if node := a.directory.nodes[incarnation]; node != nil && !a.isSelf(node) {
-			a.addWaitingSession(store.Ownership{Room: roomName, Owner: node.Node}, held.waitingClient)
-			return a.tunnelIfUnheard(node.Node, held)
+		if node := r.directory.nodes[incarnation]; node != nil && !r.isSelf(node) {
+			r.takeovers.addWaitingSession(store.Ownership{Room: roomName, Owner: node.Node}, held.waitingClient)
+			return r.tunnelIfUnheard(node.Node, held)
 		}
 	}
 	return false
 }
 
 // referLinksToRelay follows an answer of owner. A client with a link here sends no Hello that could be tunneled, until that link closes.
-func (a *Agent) referLinksToRelay(owner *suspect) {
+func (t *takeovers) referLinksToRelay(owner *suspect) {
 	for _, waiting := range owner.answered {
-		if local := a.replicas[waiting.Room]; local != nil && len(owner.unheard) > 0 && local.claimReason == "" {
+		if local := t.replicas[waiting.Room]; local != nil && len(owner.unheard) > 0 && local.claimReason == "" {
 			if sessions := slices.DeleteFunc(slices.Clone(local.report.Waiting), func(hash room.SecretHash) bool { return !owner.unheard[hash] }); len(sessions) > 0 {
-				a.emit(SendToRoom{Room: waiting.Room, Input: replica.ReferToRelay{Sessions: sessions}})
+				t.emit(SendToRoom{Room: waiting.Room, Input: replica.ReferToRelay{Sessions: sessions}})
 			}
 		}
 	}

@@ -110,14 +110,6 @@ func (a *Agent) getReplica(name string) *localReplica {
 	return a.replicas[name]
 }
 
-// findReplica returns nil if the replica id has been stopped.
-func (a *Agent) findReplica(id ReplicaID) *localReplica {
-	if local := a.replicas[id.Room]; local != nil && local.id == id {
-		return local
-	}
-	return nil
-}
-
 // makeCurrent records that the replica has been sent the state of epoch.
 func (l *localReplica) makeCurrent(epoch int64) {
 	l.epoch, l.knownEpoch, l.isRetiring, l.precedesOwnClaim = epoch, epoch, false, false
@@ -196,9 +188,7 @@ func (input ReplicaReport) applyTo(a *Agent) {
 			a.emit(HedgeAudio{Rooms: []string{local.id.Room}, Silence: reportedSilence})
 		}
 	}
-	if owner := a.suspects[a.directory.getOwner(local.id.Room).Owner.Incarnation]; owner != nil {
-		owner.cutOff.recordClient(a.uptime, input.Report.HeardID)
-	}
+	a.takeovers.recordHeardClient(local.id.Room, input.Report.HeardID)
 	local.report, a.pendingReplicas[local.id.Room] = input.Report, local
 	if input.Report.Position.Epoch != local.epoch || local.isRetiring {
 		return
@@ -235,7 +225,7 @@ func (input ReplicaStopped) applyTo(a *Agent) {
 		a.forgetReplica(local)
 	}
 	if input.Failed {
-		a.delayFailedRoom(input.Replica.Room)
+		a.router.delayFailedRoom(input.Replica.Room)
 	}
 }
 
@@ -253,24 +243,4 @@ func (a *Agent) advanceReplicas() {
 			delete(a.pendingReplicas, name)
 		}
 	}
-}
-
-// listRetiringRooms returns the replicas that may forward under an outdated state.
-func (a *Agent) listRetiringRooms() (rooms []RoomID) {
-	for _, name := range slices.Sorted(maps.Keys(a.pendingReplicas)) {
-		if local := a.replicas[name]; !local.deadline.IsZero() {
-			rooms = append(rooms, RoomID{Name: name, Epoch: local.report.Position.Epoch})
-		}
-	}
-	return rooms
-}
-
-// countForwardingRetirees counts the replicas that this node has handed over, and that packets may still reach.
-func (a *Agent) countForwardingRetirees() (count int) {
-	for _, local := range a.pendingReplicas {
-		if local.isRetiring && local.hasForwarded {
-			count++
-		}
-	}
-	return count
 }

@@ -78,10 +78,15 @@ func DecodeWatchUpdate(update store.Update) WatchResult {
 	return result
 }
 
-// reportState is the state of a node's reports, in both directions.
-type reportState struct {
-	nextReportAt time.Duration
-	write, read  poll
+// reporter tells owners of the sessions that wait here, and the rooms of this node of those that wait elsewhere.
+type reporter struct {
+	*view
+
+	unreported unreportedSessions
+	// canceledJoins are refused if they arrive late.
+	canceledJoins canceledJoins
+	nextReportAt  time.Duration
+	write, read   poll
 	// readAt is the arrival of the last successful read.
 	readAt time.Duration
 	// handshakesLateUntil follows the last LateHandshake by lateHandshakeHold.
@@ -97,14 +102,34 @@ type reportState struct {
 	notices   notices
 }
 
-func (r *reportState) recordPublished(result WatchResult) {
+func newReporter(shared *view) *reporter {
+	return &reporter{
+		view: shared, unreported: unreportedSessions{}, published: map[string][]WaitingRoom{},
+		canceledJoins: canceledJoins{published: map[string]*publishedCancellation{}},
+	}
+}
+
+// addSession takes a session whose client has reached this node.
+func (r *reporter) addSession(session waitingSession) { r.unreported.addSession(r.uptime, session) }
+
+func (r *reporter) isCanceledJoin(held *heldHello) bool { return r.canceledJoins.containsHello(held) }
+
+// getPublished returns the value of store.NodeRecord.WaitingSessions.
+func (r *reporter) getPublished() string { return r.encoded }
+
+// defersExpiry returns the value of replica.Status.AwaitsReports. updateDeferral reports whether that has changed.
+func (r *reporter) defersExpiry() bool   { return r.notices.defersExpiry }
+func (r *reporter) updateDeferral() bool { return r.notices.updateDeferral(r.uptime) }
+
+func (r *reporter) recordPublished(result WatchResult) {
+	r.canceledJoins.recordPublished(r.uptime, result.published)
 	for _, record := range result.Update.Nodes {
 		delete(r.published, record.Incarnation)
 	}
 	maps.Copy(r.published, result.published)
 }
 
-func (r *reportState) publishRooms(rooms []WaitingRoom) {
+func (r *reporter) publishRooms(rooms []WaitingRoom) {
 	r.encoded = ""
 	if len(rooms) > 0 {
 		encoded, _ := json.Marshal(rooms) // Strings, numbers and hashes always encode.
@@ -112,18 +137,18 @@ func (r *reportState) publishRooms(rooms []WaitingRoom) {
 	}
 }
 
-func (r *reportState) recordExchange(now time.Duration, result ExchangeResult) {
+func (r *reporter) recordExchange(result ExchangeResult) {
 	if result.Outcome == ProbeAlive && result.Reply.HasStore {
-		r.knownIntermediary, r.knownIntermediaryUntil = result.Request.Target, now+knownIntermediaryLifetime
+		r.knownIntermediary, r.knownIntermediaryUntil = result.Request.Target, r.uptime+knownIntermediaryLifetime
 	}
 }
 
 // selectIntermediaries returns the next few of peers, in turn. A peer that is known to have the store replaces one of them.
-func (r *reportState) selectIntermediaries(now time.Duration, peers []*nodeEntry, resumeWindow time.Duration) (intermediaries []store.Node) {
-	if now < r.knownIntermediaryUntil {
+func (r *reporter) selectIntermediaries(peers []*nodeEntry) (intermediaries []store.Node) {
+	if r.uptime < r.knownIntermediaryUntil {
 		intermediaries = append(intermediaries, r.knownIntermediary)
 	}
-	roundCount := max(int(resumeWindow/2/reportInterval), 1)
+	roundCount := max(int(r.config.ResumeWindow/2/reportInterval), 1)
 	for range min(max(minIntermediaryCount, (len(peers)+roundCount-1)/roundCount)-len(intermediaries), len(peers)) {
 		if r.intermediaryIndex = (r.intermediaryIndex + 1) % len(peers); !slices.Contains(intermediaries, peers[r.intermediaryIndex].Node) {
 			intermediaries = append(intermediaries, peers[r.intermediaryIndex].Node)
@@ -132,40 +157,38 @@ func (r *reportState) selectIntermediaries(now time.Duration, peers []*nodeEntry
 	return intermediaries
 }
 
-func (PutReportsResult) applyTo(a *Agent) { a.reports.write.finish() }
+func (PutReportsResult) applyTo(a *Agent)        { a.reporter.finishWrite() }
+func (input TakeReportsResult) applyTo(a *Agent) { a.reporter.finishRead(input) }
+func (input WaitingReport) applyTo(a *Agent)     { a.reporter.handleReport(input) }
 
-func (input TakeReportsResult) applyTo(a *Agent) {
-	if a.reports.read.finish(); input.Err == nil {
-		a.reports.readAt = a.uptime
-		a.deliverWaitingRooms(input.Waiting, true)
+func (r *reporter) finishWrite() { r.write.finish() }
+
+func (r *reporter) finishRead(input TakeReportsResult) {
+	if r.read.finish(); input.Err == nil {
+		r.readAt = r.uptime
+		r.deliverWaitingRooms(input.Waiting, true)
 	}
 }
 
-// applyTo keeps only the newest report of each session, for the next reportInterval.
-func (input WaitingReport) applyTo(a *Agent) {
-	a.deliverWaitingRooms(input.Waiting, true)
+// handleReport keeps only the newest report of each session, for the next reportInterval.
+func (r *reporter) handleReport(input WaitingReport) {
+	r.deliverWaitingRooms(input.Waiting, true)
 	for _, incarnation := range input.SilentOwners {
-		if a.directory.nodes[incarnation] != nil && incarnation != a.self.Incarnation {
-			a.reports.notices.recordReceived(incarnation)
+		if r.directory.nodes[incarnation] != nil && incarnation != r.self.Incarnation {
+			r.notices.recordReceived(incarnation)
 		}
 	}
 	for _, waiting := range input.Waiting {
-		if !input.Relayed && a.directory.getOwner(waiting.Room).Epoch != 0 {
-			a.unreported.addPeerSessions(a.uptime, waiting)
+		if !input.Relayed && r.directory.getOwner(waiting.Room).Epoch != 0 {
+			r.unreported.addPeerSessions(r.uptime, waiting)
 		}
 	}
 }
 
-// isDirectoryCurrent reports whether the store has recently confirmed the directory. Otherwise a node that it names as
-// an owner may have lost the room long ago.
-func (a *Agent) isDirectoryCurrent() bool {
-	return a.now.Sub(a.leases.GetLastRequestTime(a.directory.revision)) < maxDirectoryAge+a.permit.GetStoreDelay()
-}
-
 // recordAnsweredProbe ends the indirect reports of the sessions in probed, if the probed node is known to own their rooms.
-func (a *Agent) recordAnsweredProbe(probed []WaitingRoom) {
-	if a.isDirectoryCurrent() {
-		a.unreported.removeSessions(probed)
+func (r *reporter) recordAnsweredProbe(probed []WaitingRoom) {
+	if r.isDirectoryCurrent() {
+		r.unreported.removeSessions(probed)
 	}
 }
 
@@ -175,46 +198,48 @@ const lateHandshakeHold = 3 * time.Second
 // LateHandshake tells that a client's TLS handshake has waited for CPU time. The node cannot know whose session it resumes.
 type LateHandshake struct{}
 
-func (LateHandshake) applyTo(a *Agent) { a.reports.handshakesLateUntil = a.uptime + lateHandshakeHold }
+func (LateHandshake) applyTo(a *Agent) { a.reporter.recordLateHandshake() }
+
+func (r *reporter) recordLateHandshake() { r.handshakesLateUntil = r.uptime + lateHandshakeHold }
 
 // mayMissClients reports whether a client may wait in an unread report or in a handshake.
-func (a *Agent) mayMissClients() bool {
-	return a.uptime < a.reports.handshakesLateUntil || a.mayHaveUnreadReports()
+func (r *reporter) mayMissClients() bool {
+	return r.uptime < r.handshakesLateUntil || r.mayHaveUnreadReports()
 }
 
 // mayHaveUnreadReports includes the watch, which delivers the reports of the previous release.
-func (a *Agent) mayHaveUnreadReports() bool {
-	return a.uptime-a.reports.readAt >= maxReportLag || a.directory.revision < a.leases.GetRevisionAt(a.uptime-maxReportLag)
+func (r *reporter) mayHaveUnreadReports() bool {
+	return r.uptime-r.readAt >= maxReportLag || r.directory.revision < r.leases.GetRevisionAt(r.uptime-maxReportLag)
 }
 
-// exchangeReports sends this node's reports, and reads those for it.
-func (a *Agent) exchangeReports() {
-	if a.reports.read.tryStart(a.uptime, reportInterval) {
-		a.emit(TakeReports{Recipient: a.self.Incarnation})
+// exchangeReports sends this node's reports, and reads those for it. listSuspects is takeovers.listSuspects.
+func (r *reporter) exchangeReports(listSuspects func() map[string]bool) {
+	if r.read.tryStart(r.uptime, reportInterval) {
+		r.emit(TakeReports{Recipient: r.self.Incarnation})
 	}
-	if a.uptime < a.reports.nextReportAt {
+	if r.uptime < r.nextReportAt {
 		return
 	}
-	a.reports.nextReportAt = a.uptime + reportInterval
-	for _, incarnation := range slices.Sorted(maps.Keys(a.reports.published)) {
+	r.nextReportAt = r.uptime + reportInterval
+	for _, incarnation := range slices.Sorted(maps.Keys(r.published)) {
 		// A node that does not renew its lease cannot withdraw its report either.
-		if node := a.directory.nodes[incarnation]; node == nil {
-			delete(a.reports.published, incarnation)
+		if node := r.directory.nodes[incarnation]; node == nil {
+			delete(r.published, incarnation)
 		} else if !node.hasLapsed {
-			a.deliverWaitingRooms(a.reports.published[incarnation], true)
+			r.deliverWaitingRooms(r.published[incarnation], true)
 		}
 	}
-	maps.DeleteFunc(a.unreported, func(session waitingSession, _ waitingPeriod) bool { return a.running[session.room] != nil })
-	a.reports.notices.isDue = a.reports.notices.isDue || a.unreported.hasNewLocalSession(a.uptime)
-	rooms, localRooms := a.unreported.takeReport(a.uptime, func(name string) bool { return a.directory.getOwner(name).Epoch != 0 })
-	reports := a.directory.groupByOwner(rooms)
-	a.reports.notices.addReceived(reports)
-	if delete(reports, a.self.Incarnation); a.isDirectoryCurrent() {
-		a.reports.notices.isDue = false
+	maps.DeleteFunc(r.unreported, func(session waitingSession, _ waitingPeriod) bool { return r.running[session.room] != nil })
+	r.notices.isDue = r.notices.isDue || r.unreported.hasNewLocalSession(r.uptime)
+	rooms, localRooms := r.unreported.takeReport(r.uptime, func(name string) bool { return r.directory.getOwner(name).Epoch != 0 })
+	reports := r.directory.groupByOwner(rooms)
+	r.notices.addReceived(reports)
+	if delete(reports, r.self.Incarnation); r.isDirectoryCurrent() {
+		r.notices.isDue = false
 	} else {
-		a.sendReports(reports, localRooms)
+		r.sendReports(reports, localRooms, listSuspects())
 	}
-	a.writeReports(reports)
+	r.writeReports(reports)
 }
 
 // groupByOwner returns the rooms that have an owner, by its incarnation.
@@ -229,58 +254,58 @@ func (d *directory) groupByOwner(rooms []WaitingRoom) map[string][]WaitingRoom {
 }
 
 // sendReports calls each owner with its part of reports, and the next intermediaries with localRooms.
-func (a *Agent) sendReports(reports map[string][]WaitingRoom, localRooms []WaitingRoom) {
+func (r *reporter) sendReports(reports map[string][]WaitingRoom, localRooms []WaitingRoom, suspects map[string]bool) {
 	for _, incarnation := range slices.Sorted(maps.Keys(reports)) {
 		rooms := reports[incarnation]
-		target := a.directory.getOwner(rooms[0].Room).Owner
-		if node := a.directory.nodes[incarnation]; node != nil {
+		target := r.directory.getOwner(rooms[0].Room).Owner
+		if node := r.directory.nodes[incarnation]; node != nil {
 			target = node.Node
 		}
-		a.emit(SendWaitingReport{Target: target, Report: WaitingReport{Waiting: rooms, Relayed: true}})
+		r.emit(SendWaitingReport{Target: target, Report: WaitingReport{Waiting: rooms, Relayed: true}})
 	}
 	if len(localRooms) == 0 {
 		return
 	}
-	others := a.listOtherNodes()
-	for _, intermediary := range a.reports.selectIntermediaries(a.uptime, others, a.config.ResumeWindow) {
-		a.emit(SendWaitingReport{Target: intermediary, Report: WaitingReport{Waiting: localRooms}})
+	others := r.listOtherNodes()
+	for _, intermediary := range r.selectIntermediaries(others) {
+		r.emit(SendWaitingReport{Target: intermediary, Report: WaitingReport{Waiting: localRooms}})
 	}
-	if a.uptime < a.reports.knownIntermediaryUntil || len(others) <= minIntermediaryCount {
+	if r.uptime < r.knownIntermediaryUntil || len(others) <= minIntermediaryCount {
 		return
 	}
-	owners := slices.Collect(maps.Keys(a.directory.groupByOwner(localRooms)))
-	if owners = a.reports.notices.takeSilentOwners(a.uptime, owners, a.suspects); len(owners) > 0 {
+	owners := slices.Collect(maps.Keys(r.directory.groupByOwner(localRooms)))
+	if owners = r.notices.takeSilentOwners(r.uptime, owners, suspects); len(owners) > 0 {
 		for _, node := range others {
 			if !slices.Contains(owners, node.Incarnation) {
-				a.emit(SendWaitingReport{Target: node.Node, Report: WaitingReport{SilentOwners: owners}})
+				r.emit(SendWaitingReport{Target: node.Node, Report: WaitingReport{SilentOwners: owners}})
 			}
 		}
 	}
 }
 
 // writeReports writes reports to the store. Those for nodes of the previous release go into this node's record.
-func (a *Agent) writeReports(reports map[string][]WaitingRoom) {
+func (r *reporter) writeReports(reports map[string][]WaitingRoom) {
 	var published []WaitingRoom
 	for _, incarnation := range slices.Sorted(maps.Keys(reports)) {
-		if node := a.directory.findKnownNode(incarnation); node != nil && !node.ReadsReports {
+		if node := r.directory.findKnownNode(incarnation); node != nil && !node.ReadsReports {
 			// Every node would take a notice in a record for its own.
 			published = append(published, slices.DeleteFunc(slices.Clone(reports[incarnation]), func(waiting WaitingRoom) bool { return waiting.IsNotice })...)
 			delete(reports, incarnation)
 		}
 	}
-	a.reports.publishRooms(append(published, a.canceledJoins.listPublished(a.uptime)...))
-	if len(reports) > 0 && !a.degraded && a.reports.write.tryStart(a.uptime, 0) {
-		a.emit(PutReports{Sender: a.self.Incarnation, Reports: reports})
+	r.publishRooms(append(published, r.canceledJoins.listPublished(r.uptime)...))
+	if len(reports) > 0 && !r.degraded && r.write.tryStart(r.uptime, 0) {
+		r.emit(PutReports{Sender: r.self.Incarnation, Reports: reports})
 	}
 }
 
 // deliverWaitingRooms suspends the expiry of the sessions in rooms. isIndirect is as in replica.Waiting.
-func (a *Agent) deliverWaitingRooms(rooms []WaitingRoom, isIndirect bool) {
+func (r *reporter) deliverWaitingRooms(rooms []WaitingRoom, isIndirect bool) {
 	for _, waiting := range rooms {
 		if waiting.IsNotice {
-			a.reports.notices.recordDelivery(a.uptime, a.config.ResumeWindow)
-		} else if a.running[waiting.Room] != nil {
-			a.emit(SendToRoom{Room: waiting.Room, Input: replica.Waiting{Sessions: waiting.Sessions, IsIndirect: isIndirect}})
+			r.notices.recordDelivery(r.uptime, r.config.ResumeWindow)
+		} else if r.running[waiting.Room] != nil {
+			r.emit(SendToRoom{Room: waiting.Room, Input: replica.Waiting{Sessions: waiting.Sessions, IsIndirect: isIndirect}})
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -20,6 +19,8 @@ type runningRoom struct {
 	homeRegion string
 	startedAt  time.Duration
 	size       replica.Size
+	// relayedSince is when size.RelayURL was last empty.
+	relayedSince time.Duration
 	// load is an estimate from size until isMeasured is set.
 	load       int64
 	isMeasured bool
@@ -76,15 +77,15 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	}
 	// The previous owner tells its clients as soon as it knows, and may lack the store.
 	if previous.Epoch != 0 && previous.Owner != a.self && running.reason != store.ClaimCrash {
-		a.getExchangeTarget(previous.Owner).rooms[name] = true
+		a.voter.announceClaim(previous.Owner, name)
 	}
 	local := a.getReplica(name)
 	local.makeCurrent(running.id.Epoch)
 	if previous.Epoch != 0 && previous.Owner != a.self {
 		local.arrival = planner.Arrival{Reason: running.reason, PreviousURL: previous.Owner.URL, At: a.uptime}
 	}
-	if running.isMeasured = local.fedLoad > 0 && a.meter.HasSample(); running.isMeasured {
-		a.setRoomLoad(running, local.fedLoad)
+	if running.isMeasured = local.fedLoad > 0 && a.load.isMeasured(); running.isMeasured {
+		a.load.setRoomLoad(running, local.fedLoad)
 	}
 	local.hasForwarded, local.standbyRole, a.running[name] = true, standbyRole{}, running
 	a.emit(SendToRoom{Room: name, Input: replica.Promote{
@@ -92,49 +93,20 @@ func (a *Agent) startRoom(name string, claim store.ClaimResult, previous ownerEn
 	}})
 	// A node to which the clients already have links is the cheapest standby.
 	if running.reason != store.ClaimCrash && running.reason != store.ClaimLapse && running.reason != store.ClaimIsolated {
-		a.setStandby(running, local.linkedURL)
+		a.standbys.setStandby(running, local.linkedURL)
 	}
-	a.assignStandby(running)
+	a.standbys.assignStandby(running)
 	a.sendStatus(running)
 }
 
-// findRunning returns the room if it runs under the epoch of id.
-func (a *Agent) findRunning(id RoomID) *runningRoom {
-	if running := a.running[id.Name]; running != nil && running.id == id {
-		return running
-	}
-	return nil
-}
-
-func (a *Agent) listRunning() []*runningRoom {
-	rooms := make([]*runningRoom, 0, len(a.running))
-	for _, name := range slices.Sorted(maps.Keys(a.running)) {
-		rooms = append(rooms, a.running[name])
-	}
-	return rooms
-}
-
-// listLargestRooms returns the running rooms that match, in descending order of load.
-func (a *Agent) listLargestRooms(matches func(*runningRoom) bool) (rooms []*runningRoom) {
-	for _, running := range a.running {
-		if matches(running) {
-			rooms = append(rooms, running)
-		}
-	}
-	slices.SortFunc(rooms, func(x, y *runningRoom) int {
-		return cmp.Or(cmp.Compare(y.load, x.load), cmp.Compare(x.id.Name, y.id.Name))
-	})
-	return rooms
-}
-
 func (a *Agent) removeRunning(running *runningRoom) {
-	a.endMoveOfRemovedRoom(running.id.Name)
+	a.mover.endMoveOfRemovedRoom(running.id.Name)
 	if local := a.replicas[running.id.Name]; local != nil {
 		local.fedLoad = running.load
 	}
-	a.setRoomSize(running, replica.Size{})
-	a.setRoomLoad(running, 0)
-	a.setStandby(running, "")
+	a.load.setRoomSize(running, replica.Size{})
+	a.load.setRoomLoad(running, 0)
+	a.standbys.setStandby(running, "")
 	for _, follower := range slices.Clone(running.followers) {
 		a.removeFollower(follower)
 	}
@@ -154,7 +126,7 @@ func (a *Agent) handleWatchResult(update store.Update) {
 	for _, ownership := range update.Ownerships {
 		a.retireIfOutdated(ownership.Room)
 		if ownership.Epoch == 0 {
-			a.forgetFailure(ownership.Room)
+			a.router.forgetFailure(ownership.Room)
 		}
 	}
 }

@@ -5,11 +5,34 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
 // routeRetryDelay follows a store operation that failed or changed nothing.
 const routeRetryDelay = 100 * time.Millisecond
+
+// router answers the Hellos that reach this node, and carries out its reads and claims of owner records.
+type router struct {
+	*view
+	host      routerHost
+	load      *loadTracker
+	reporter  *reporter
+	takeovers *takeovers
+	voter     *voter
+
+	routes   map[string]*route
+	failures map[string]roomFailure
+	// relays is the value of replica.Attach.Relays.
+	relays []replica.Relay
+}
+
+type routerHost interface {
+	placeRoom(name string, join replica.Attach) (store.Node, *protocol.Error)
+	mergeOwnerships(ownerships ...store.Ownership)
+	startRoom(name string, claim store.ClaimResult, previous ownerEntry)
+}
 
 // route is the work in progress for one room: the Hellos that wait, and at most one store operation.
 type route struct {
@@ -32,43 +55,73 @@ type routeNeeds struct {
 	claim *store.Claim
 }
 
-func (a *Agent) getRoute(room string) *route {
-	if a.routes[room] == nil {
-		a.routes[room] = &route{room: room}
+func (r *router) getRoute(room string) *route {
+	if r.routes[room] == nil {
+		r.routes[room] = &route{room: room}
 	}
-	return a.routes[room]
+	return r.routes[room]
 }
 
-func (a *Agent) advanceRoutes() {
-	for _, name := range slices.Sorted(maps.Keys(a.routes)) {
-		route := a.routes[name]
+func (r *router) isIdle() bool { return len(r.routes) == 0 }
+
+func (r *router) hasRoute(room string) bool { return r.routes[room] != nil }
+
+func (r *router) hasOperation(room string) bool {
+	return r.hasRoute(room) && r.routes[room].operation.inFlight
+}
+
+// appendRoomsWithOperations appends the rooms that have a read or a claim in flight.
+func (r *router) appendRoomsWithOperations(names []string) []string {
+	for name := range r.routes {
+		if r.hasOperation(name) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// requestClaim makes claim once, unless its room has another epoch by then.
+func (r *router) requestClaim(claim *store.Claim) {
+	r.getRoute(claim.Room).requestedClaim = claim
+}
+
+// requestPlannedClaim is requestClaim after a wait for the links of the room's replica. It counts the room's load meanwhile.
+func (r *router) requestPlannedClaim(claim *store.Claim) {
+	route := r.getRoute(claim.Room)
+	r.setPendingLoad(route, r.load.predictRoomLoad(claim.Room))
+	route.requestedClaim, route.negotiationDeadline = claim, r.uptime+negotiationWaitTimeout
+}
+
+func (r *router) advanceRoutes() {
+	for _, name := range slices.Sorted(maps.Keys(r.routes)) {
+		route := r.routes[name]
 		var needs routeNeeds
 		route.hellos = slices.DeleteFunc(route.hellos, func(held *heldHello) bool {
-			return a.routeHello(name, held, &needs) || !a.keepHolding(held)
+			return r.routeHello(name, held, &needs) || !r.keepHolding(held)
 		})
-		if route.operation.inFlight || a.uptime < route.operation.nextAt {
+		if route.operation.inFlight || r.uptime < route.operation.nextAt {
 			continue
 		}
-		if !a.isAwaitingNegotiation(route) {
-			a.takeRequestedClaim(route, &needs)
+		if !r.isAwaitingNegotiation(route) {
+			r.takeRequestedClaim(route, &needs)
 		}
 		switch {
-		case needs.claim != nil && a.canClaim(a.directory.getOwner(name)) && !a.leases.HasOutage(a.now):
-			a.setPendingLoad(route, a.predictRoomLoad(name))
-			a.startOperation(route, Claim{Claim: *needs.claim})
+		case needs.claim != nil && r.canClaim(r.directory.getOwner(name)) && !r.leases.HasOutage(r.now):
+			r.setPendingLoad(route, r.load.predictRoomLoad(name))
+			r.startOperation(route, Claim{Claim: *needs.claim})
 		case needs.read:
-			a.startOperation(route, GetOwnership{Room: name})
+			r.startOperation(route, GetOwnership{Room: name})
 		case len(route.hellos) == 0 && route.requestedClaim == nil:
-			a.setPendingLoad(route, 0)
-			delete(a.routes, name)
+			r.setPendingLoad(route, 0)
+			delete(r.routes, name)
 		}
 	}
 }
 
 // isAwaitingNegotiation reports whether a handover would make publishers switch before every subscriber is ready.
-func (a *Agent) isAwaitingNegotiation(route *route) bool {
-	local := a.replicas[route.room]
-	if a.uptime >= route.negotiationDeadline || local == nil || local.claimReason != "" {
+func (r *router) isAwaitingNegotiation(route *route) bool {
+	local := r.replicas[route.room]
+	if r.uptime >= route.negotiationDeadline || local == nil || local.claimReason != "" {
 		return false
 	}
 	// A client may have reported a link to an earlier replica on this node as ready.
@@ -77,8 +130,8 @@ func (a *Agent) isAwaitingNegotiation(route *route) bool {
 
 // takeRequestedClaim claims only from an owner that the directory has, because that becomes a predecessor.
 // A sender that is ahead of the directory repeats its request.
-func (a *Agent) takeRequestedClaim(route *route, needs *routeNeeds) {
-	switch requested, epoch := route.requestedClaim, a.directory.getOwner(route.room).Epoch; {
+func (r *router) takeRequestedClaim(route *route, needs *routeNeeds) {
+	switch requested, epoch := route.requestedClaim, r.directory.getOwner(route.room).Epoch; {
 	case requested == nil:
 	case requested.PreviousEpoch == epoch:
 		needs.claim = requested
@@ -88,54 +141,60 @@ func (a *Agent) takeRequestedClaim(route *route, needs *routeNeeds) {
 	route.requestedClaim = nil
 }
 
-func (a *Agent) startOperation(route *route, effect Effect) {
-	route.operation.inFlight, route.operationEntry = true, a.directory.getOwner(route.room)
+func (r *router) startOperation(route *route, effect Effect) {
+	route.operation.inFlight, route.operationEntry = true, r.directory.getOwner(route.room)
 	for _, held := range route.hellos {
 		held.verifying = true
 	}
-	a.emit(effect)
+	r.emit(effect)
 }
 
 // finishOperation records the result of a read or a claim.
-func (a *Agent) finishOperation(route *route, ownership store.Ownership, err error) {
+func (r *router) finishOperation(route *route, ownership store.Ownership, err error) {
 	route.operation.finish()
-	a.setPendingLoad(route, 0)
+	r.setPendingLoad(route, 0)
 	if store.IsPermanent(err) {
-		a.delayFailedRoom(route.room)
+		r.delayFailedRoom(route.room)
 		return
 	}
 	if err != nil {
-		route.operation.nextAt = a.uptime + routeRetryDelay
+		route.operation.nextAt = r.uptime + routeRetryDelay
 		return
 	}
 	for _, held := range route.hellos {
 		held.verified = held.verifying
 	}
-	a.mergeOwnerships(ownership)
+	r.host.mergeOwnerships(ownership)
 }
 
-func (a *Agent) handleGetOwnershipResult(result GetOwnershipResult) {
-	a.finishOperation(a.routes[result.Room], result.Ownership, result.Err)
+func (r *router) handleGetOwnershipResult(result GetOwnershipResult) {
+	r.finishOperation(r.routes[result.Room], result.Ownership, result.Err)
 }
 
 // handleClaimResult needs no case for an unknown outcome. If the claim did commit, the record names
 // this node for a room that it does not run, and it claims the room again as an orphan.
-func (a *Agent) handleClaimResult(result ClaimResult) {
-	route := a.routes[result.Room]
-	a.finishOperation(route, result.Result.Ownership, result.Err)
+func (r *router) handleClaimResult(result ClaimResult) {
+	route := r.routes[result.Room]
+	r.finishOperation(route, result.Result.Ownership, result.Err)
 	switch {
 	case result.Err != nil:
 	case result.Result.Claimed:
-		a.startRoom(result.Room, result.Result, route.operationEntry)
+		r.host.startRoom(result.Room, result.Result, route.operationEntry)
 	case result.Result.Ownership.Epoch == route.operationEntry.Epoch:
 		// The owner renewed its lease after it was read.
-		route.operation.nextAt = a.uptime + routeRetryDelay
+		route.operation.nextAt = r.uptime + routeRetryDelay
 	}
 }
 
-func (a *Agent) buildClaim(previous RoomID, reason store.ClaimReason, lapse *store.Lapse) *store.Claim {
-	return &store.Claim{
-		Room: previous.Name, PreviousEpoch: previous.Epoch, Lapse: lapse, Owner: a.self, Reason: reason,
-		HomeRegion: a.directory.getOwner(previous.Name).HomeRegion,
-	}
+// setPendingLoad counts load for a claim of route that is in flight. A load of 0 ends that.
+func (r *router) setPendingLoad(route *route, load int64) {
+	r.load.addPendingLoad(load - route.pendingLoad)
+	route.pendingLoad = load
+}
+
+// canClaim reports whether the node's drain, if any, allows a claim of the room in entry. A node that
+// stays must recover its own orphans, because no other node takes them while its lease is renewed. An activated
+// standby already carries the media.
+func (r *router) canClaim(entry ownerEntry) bool {
+	return !r.isDraining || r.isActivated(entry.Room) || entry.Owner == r.self && !r.isExiting
 }

@@ -22,17 +22,17 @@ const (
 )
 
 // getSilenceTimeout returns how long the owner in entry must be silent before this node takes its room.
-func (a *Agent) getSilenceTimeout(entry ownerEntry) time.Duration {
-	d := &a.directory
+func (t *takeovers) getSilenceTimeout(entry ownerEntry) time.Duration {
+	d := &t.directory
 	// Rebalancing cannot tell whether its target is about to stall like other nodes.
-	wasRebalanced := (entry.Reason == store.ClaimRebalance || entry.Reason == store.ClaimReturn) && a.uptime-entry.seenAt < stallWindow && d.stallingCount > 0
+	wasRebalanced := (entry.Reason == store.ClaimRebalance || entry.Reason == store.ClaimReturn) && t.uptime-entry.seenAt < stallWindow && d.stallingCount > 0
 	hasMoved := wasRebalanced || entry.Reason != store.ClaimCrash && d.isStalling(entry.previousOwner)
 	// A full link loses or delays heartbeats too.
 	isOverloaded := d.nodes[entry.Owner.Incarnation] != nil && d.nodes[entry.Owner.Incarnation].Overloaded
 	switch {
-	case (isOverloaded || d.isStalling(entry.Owner.Incarnation)) && (hasMoved || !a.describeTakeover(entry.Room).Fits()):
+	case (isOverloaded || d.isStalling(entry.Owner.Incarnation)) && (hasMoved || !t.load.describeTakeover(entry.Room).Fits()):
 		return stallingOwnerSilenceTimeout
-	case hasMoved, isOverloaded, d.isStallingCommon() && a.stalls.hasRecentStall(a.now):
+	case hasMoved, isOverloaded, d.isStallingCommon() && t.stalls.hasRecentStall(t.now):
 		return movedRoomSilenceTimeout
 	default:
 		return health.SilenceTimeout
@@ -40,9 +40,9 @@ func (a *Agent) getSilenceTimeout(entry ownerEntry) time.Duration {
 }
 
 // mayBeStalled reports whether the room in entry waits longer than others for its owner, which has been late for less than that.
-func (a *Agent) mayBeStalled(entry ownerEntry) bool {
-	owner, timeout := a.directory.nodes[entry.Owner.Incarnation], a.getSilenceTimeout(entry)
-	return owner != nil && timeout > health.SilenceTimeout && a.uptime-owner.lateSince < timeout
+func (t *takeovers) mayBeStalled(entry ownerEntry) bool {
+	owner, timeout := t.directory.nodes[entry.Owner.Incarnation], t.getSilenceTimeout(entry)
+	return owner != nil && timeout > health.SilenceTimeout && t.uptime-owner.lateSince < timeout
 }
 
 // isStallingCommon reports whether too many nodes are stalling for the others to be their rooms' standbys.

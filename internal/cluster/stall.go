@@ -46,7 +46,7 @@ func (input ReplicaStuck) applyTo(a *Agent) {
 		// The replica cannot prepare a handover, but its clients have links to the standby.
 		target := running.standby.target.node
 		if a.planner.TryMove(a.uptime, running.id.Name, target.Incarnation, store.ClaimEvacuation) {
-			a.requestClaim(running, target, store.ClaimEvacuation, running.linkLimits)
+			a.mover.askToClaim(running, target, store.ClaimEvacuation, running.linkLimits)
 		}
 	}
 }
@@ -80,10 +80,6 @@ func (s *stallHistory) recordLostRoom(now time.Time, reason store.ClaimReason) {
 	if count := len(s.endTimes); isTakeover && count > 0 && max(s.lastGap, now.Sub(s.endTimes[count-1])) < maxStallDuration {
 		s.stallingUntil = now.Add(stallWindow)
 	}
-}
-
-func (a *Agent) isStalling() bool {
-	return a.now.Before(a.stalls.stallingUntil)
 }
 
 // keepsStalling reports whether the node stalls for much of the time.

@@ -105,7 +105,7 @@ func (a *Agent) expireStandbys() {
 func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason, silence time.Duration) {
 	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
 		local, entry := a.replicas[name], a.directory.getOwner(name)
-		if entry.Owner.Incarnation == incarnation && (reason == store.ClaimCrash || !a.maySplitRoom(local) && silence >= a.getSilenceTimeout(entry)) {
+		if entry.Owner.Incarnation == incarnation && (reason == store.ClaimCrash || !a.maySplitRoom(local) && silence >= a.takeovers.getSilenceTimeout(entry)) {
 			a.activateStandby(local, reason)
 		}
 	}
@@ -149,17 +149,17 @@ func (a *Agent) advanceTakeover(local *localReplica) {
 	}
 	var claim *store.Claim
 	for _, hash := range local.report.Waiting {
-		claim = a.decideTakeover(entry, waitingClient{secretHash: hash, arrivedAt: local.waitingSince})
+		claim = a.takeovers.decideTakeover(entry, waitingClient{secretHash: hash, arrivedAt: local.waitingSince})
 	}
 	if local.report.IsOwnerSilent && local.report.Position.Epoch == local.epoch && a.uptime-local.namedAt >= minStandbyAge &&
-		local.canActivate() && !a.mayBeStalled(entry) && a.shouldReplaceSilentOwner(entry, local.ownerSilentSince) {
+		local.canActivate() && !a.takeovers.mayBeStalled(entry) && a.takeovers.shouldReplaceSilentOwner(entry, local.ownerSilentSince) {
 		a.activateStandby(local, store.ClaimUnreachable)
 	}
 	if local.claimReason != "" {
 		claim = a.buildClaim(RoomID{Name: name, Epoch: local.epoch}, local.claimReason, nil)
 	}
 	if claim != nil {
-		a.getRoute(name).requestedClaim = claim
+		a.router.requestClaim(claim)
 	}
 }
 
@@ -174,14 +174,4 @@ func (a *Agent) shouldYieldToOwner(local *localReplica) bool {
 		local.yieldsAt = a.uptime + yieldDelay
 	}
 	return a.uptime >= local.yieldsAt
-}
-
-// isStandby reports whether the room's current owner has named this node.
-func (a *Agent) isStandby(name string) bool {
-	return a.replicas[name] != nil && a.replicas[name].number != 0
-}
-
-// isActivated reports whether the room's replica forwards as a standby that has yet to claim.
-func (a *Agent) isActivated(name string) bool {
-	return a.replicas[name] != nil && a.replicas[name].claimReason != ""
 }

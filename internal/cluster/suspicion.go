@@ -58,7 +58,7 @@ func (input NodeSuspected) applyTo(a *Agent) {
 		return
 	}
 	if node.isSuspected, node.isStuttering = true, input.IsStuttering; input.IsStuttering {
-		a.evacuateStutteringOwners()
+		a.takeovers.evacuateStutteringOwners()
 		return
 	}
 	reason := store.ClaimSuspected
@@ -80,37 +80,37 @@ func isUnsuspected(node *nodeEntry) bool {
 }
 
 // selectPartners runs after every change of a.peers. A former partner that is still a standby stays monitored.
-func (a *Agent) selectPartners() {
-	previousCount := len(a.partners)
+func (c *standbyChooser) selectPartners() {
+	previousCount := len(c.partners)
 	zones := map[string]string{}
-	nodes := slices.SortedFunc(maps.Values(a.directory.nodes), compareIncarnation)
-	for _, node := range filterNodes(nodes, a.regions.isLocal) {
+	nodes := slices.SortedFunc(maps.Values(c.directory.nodes), compareIncarnation)
+	for _, node := range filterNodes(nodes, c.regions.isLocal) {
 		zones[node.URL] = node.Zone
 	}
-	zones[a.self.URL] = a.config.Zone
-	localPeers := filterNodes(a.peers, a.regions.isLocal)
-	a.partners = append(health.SelectPartners(health.NewRing(zones), a.self.URL, localPeers, getNodeURL, a.matchHighestRank(localPeers)),
-		a.regions.selectRemotePartners(store.NodeRecord{Node: a.self, Region: a.config.Region}, nodes, a.peers)...)
-	if len(a.partners) > previousCount {
-		for _, running := range a.listRunning() {
-			a.spreadStandby(running)
+	zones[c.self.URL] = c.config.Zone
+	localPeers := filterNodes(c.peers, c.regions.isLocal)
+	c.partners = append(health.SelectPartners(health.NewRing(zones), c.self.URL, localPeers, getNodeURL, c.matchHighestRank(localPeers)),
+		c.regions.selectRemotePartners(store.NodeRecord{Node: c.self, Region: c.config.Region}, nodes, c.peers)...)
+	if len(c.partners) > previousCount {
+		for _, running := range c.listRunning() {
+			c.spreadStandby(running)
 		}
 	}
 	var members []health.Member
 	for _, node := range nodes {
-		if node.URL != a.self.URL {
-			isPartner := slices.Contains(a.partners, node) || a.standbyShares[node.URL] > 0 && a.peersByURL[node.URL] == node
-			members = append(members, health.Member{Incarnation: node.Incarnation, PeerURL: node.PeerURL, IsPartner: isPartner, IsRemote: !a.regions.isLocal(node)})
+		if node.URL != c.self.URL {
+			isPartner := slices.Contains(c.partners, node) || c.hasStandbyOn(node) && c.peersByURL[node.URL] == node
+			members = append(members, health.Member{Incarnation: node.Incarnation, PeerURL: node.PeerURL, IsPartner: isPartner, IsRemote: !c.regions.isLocal(node)})
 		}
 	}
-	a.emit(MonitorNodes{Members: members})
+	c.emit(MonitorNodes{Members: members})
 }
 
 // readLeasesOfSilentPartners lets the lapse of a partner that has just failed replace the standbys on it before the next sweep.
-func (a *Agent) readLeasesOfSilentPartners() {
-	if slices.ContainsFunc(a.partners, func(node *nodeEntry) bool {
-		return node.isSuspected && !node.isHeard && a.uptime-node.lateSince < sweepInterval
+func (c *standbyChooser) readLeasesOfSilentPartners() {
+	if slices.ContainsFunc(c.partners, func(node *nodeEntry) bool {
+		return node.isSuspected && !node.isHeard && c.uptime-node.lateSince < sweepInterval
 	}) {
-		a.readLeases()
+		c.readLeases()
 	}
 }

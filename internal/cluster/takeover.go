@@ -8,6 +8,7 @@ import (
 
 	"github.com/wovenleaf/rsfu/internal/cluster/health"
 	"github.com/wovenleaf/rsfu/internal/cluster/lease"
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 	"github.com/wovenleaf/rsfu/internal/cluster/reachability"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -33,6 +34,28 @@ const (
 	// expiryAllowance, plus the resume window, is the time after a claim by which an absent session has expired.
 	expiryAllowance = 8 * time.Second
 )
+
+// takeovers decides when this node takes a room from an owner that has not asked for that. It probes the owners for which clients wait.
+type takeovers struct {
+	*view
+	host     takeoverHost
+	planner  *planner.Planner
+	load     *loadTracker
+	reporter *reporter
+	router   *router
+
+	suspects map[string]*suspect // by incarnation
+	// storeOutageAt is the last uptime at which no renewal had committed for lease.OutageTimeout.
+	storeOutageAt time.Duration
+}
+
+type takeoverHost interface {
+	activateStandby(local *localReplica, reason store.ClaimReason)
+	activateStandbys(incarnation string, reason store.ClaimReason, silence time.Duration)
+	activateIfWitnessed(entry ownerEntry)
+	maySplitRoom(local *localReplica) bool
+	recordLateness(lateness NodeLate)
+}
 
 // suspect is an owner for which this node holds Hellos.
 type suspect struct {
@@ -120,177 +143,186 @@ type waitingClient struct {
 
 // decideTakeover returns the claim that the ownership rules allow for a client that cannot use the
 // owner in entry, or nil if it has to wait.
-func (a *Agent) decideTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
+func (t *takeovers) decideTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
 	previous := RoomID{Name: entry.Room, Epoch: entry.Epoch}
-	if entry.Owner == a.self {
-		return a.buildClaim(previous, store.ClaimOrphan, nil)
+	if entry.Owner == t.self {
+		return t.buildClaim(previous, store.ClaimOrphan, nil)
 	}
-	suspect := a.addWaitingSession(entry.Ownership, waiting)
-	if a.hasLostBothReplicas(entry.Owner, waiting) && !a.isStandby(entry.Room) {
-		return a.buildClaim(previous, store.ClaimRegionLost, nil)
+	suspect := t.addWaitingSession(entry.Ownership, waiting)
+	if t.hasLostBothReplicas(entry.Owner, waiting) && !t.isStandby(entry.Room) {
+		return t.buildClaim(previous, store.ClaimRegionLost, nil)
 	}
 	// A node at which a client waited before the owner's failure could overtake the standby.
-	if suspect.crashed && !a.isStandby(entry.Room) && suspect.hasAnsweredForRoom(entry.Room) {
-		if a.uptime-suspect.aliveAt < standbyHeadStart {
+	if suspect.crashed && !t.isStandby(entry.Room) && suspect.hasAnsweredForRoom(entry.Room) {
+		if t.uptime-suspect.aliveAt < standbyHeadStart {
 			return nil
 		}
 		// The wait before the failure is no part of the standby's head start.
 		waiting.arrivedAt = max(waiting.arrivedAt, suspect.aliveAt)
 	}
-	if !a.isStandby(entry.Room) && !a.hasStandbyHadHeadStart(waiting) {
-		return a.decideEarlyTakeover(previous, suspect, waiting)
+	if !t.isStandby(entry.Room) && !t.hasStandbyHadHeadStart(waiting) {
+		return t.decideEarlyTakeover(previous, suspect, waiting)
 	}
 	if suspect.crashed {
-		if a.uptime-suspect.aliveAt < crashHeadStart && a.mayHaveOtherStandby(entry, waiting) {
+		if t.uptime-suspect.aliveAt < crashHeadStart && t.mayHaveOtherStandby(entry, waiting) {
 			return nil
 		}
-		return a.buildClaim(previous, store.ClaimCrash, nil)
+		return t.buildClaim(previous, store.ClaimCrash, nil)
 	}
-	if claim := a.decideLeaseTakeover(entry, waiting); claim != nil {
+	if claim := t.decideLeaseTakeover(entry, waiting); claim != nil {
 		return claim
 	}
-	if a.uptime-max(waiting.arrivedAt, suspect.aliveAt) < unreachableTimeout+suspect.distanceDelay {
+	if t.uptime-max(waiting.arrivedAt, suspect.aliveAt) < unreachableTimeout+suspect.distanceDelay {
 		return nil
 	}
 	// A node whose own renewals fail is more likely than the owner to be the one that is cut off.
-	if a.degraded {
-		a.activateIfWitnessed(entry)
+	if t.degraded {
+		t.host.activateIfWitnessed(entry)
 		return nil
 	}
-	if lapse := a.leases.FindLapse(entry.Owner.Incarnation, lease.Timeout); lapse != nil && !a.isOwnerRunning(entry.Owner.Incarnation) {
-		return a.buildClaim(previous, store.ClaimLapse, lapse)
+	if lapse := t.leases.FindLapse(entry.Owner.Incarnation, lease.Timeout); lapse != nil && !t.isOwnerRunning(entry.Owner.Incarnation) {
+		return t.buildClaim(previous, store.ClaimLapse, lapse)
 	}
-	if a.wouldReverseMove(entry) || a.mayLoseProbes(suspect) || !a.tryOptionalClaim(entry.Room) {
+	if t.wouldReverseMove(entry) || t.mayLoseProbes(suspect) || !t.tryOptionalClaim(entry.Room) {
 		return nil
 	}
-	return a.buildClaim(previous, store.ClaimUnreachable, nil)
+	return t.buildClaim(previous, store.ClaimUnreachable, nil)
 }
 
 // decideLeaseTakeover returns a claim if the lease of the owner in entry has lapsed, or nil. It leaves the room to
 // another node that is its running standby, which hears the owner's heartbeats and has the clients' links.
-func (a *Agent) decideLeaseTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
+func (t *takeovers) decideLeaseTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
 	owner := entry.Owner.Incarnation
-	lapse := a.leases.FindLapse(owner, lease.Timeout+a.getSilenceTimeout(entry)-health.SilenceTimeout)
+	lapse := t.leases.FindLapse(owner, lease.Timeout+t.getSilenceTimeout(entry)-health.SilenceTimeout)
 	if lapse == nil {
 		return nil
 	}
-	hasOtherStandby := !a.isStandby(entry.Room) && waiting.standbyURL != "" && waiting.standbyURL != a.self.URL && !a.hasStandbyFailed(waiting.standbyURL)
-	switch node := a.directory.nodes[owner]; {
-	case hasOtherStandby && (node == nil || !node.isSuspected) && a.leases.FindLapse(owner, lease.OrphanTimeout) == nil:
+	hasOtherStandby := !t.isStandby(entry.Room) && waiting.standbyURL != "" && waiting.standbyURL != t.self.URL && !t.hasStandbyFailed(waiting.standbyURL)
+	switch node := t.directory.nodes[owner]; {
+	case hasOtherStandby && (node == nil || !node.isSuspected) && t.leases.FindLapse(owner, lease.OrphanTimeout) == nil:
 		return nil
-	case a.isOwnerRunning(owner):
-		return a.decideIsolationTakeover(entry)
+	case t.isOwnerRunning(owner):
+		return t.decideIsolationTakeover(entry)
 	default:
-		return a.buildClaim(RoomID{Name: entry.Room, Epoch: entry.Epoch}, store.ClaimLapse, lapse)
+		return t.buildClaim(RoomID{Name: entry.Room, Epoch: entry.Epoch}, store.ClaimLapse, lapse)
 	}
 }
 
 // isOwnerRunning reports whether an owner for which clients wait sends heartbeats or answers probes. One that is
 // not suspected has probeInterval for its first answer.
-func (a *Agent) isOwnerRunning(incarnation string) bool {
-	node, probed := a.directory.nodes[incarnation], a.suspects[incarnation]
+func (t *takeovers) isOwnerRunning(incarnation string) bool {
+	node, probed := t.directory.nodes[incarnation], t.suspects[incarnation]
 	switch {
 	case node != nil && (node.isHeard || node.isSuspected):
 		return node.isHeard
 	case probed.isAnswering:
-		return a.uptime-probed.aliveAt < lease.Timeout+probed.distanceDelay
+		return t.uptime-probed.aliveAt < lease.Timeout+probed.distanceDelay
 	default:
-		return a.uptime-probed.aliveAt < probeInterval+probed.distanceDelay
+		return t.uptime-probed.aliveAt < probeInterval+probed.distanceDelay
 	}
 }
 
 // mayHaveOtherStandby reports whether another running node may be the standby of the room in entry. A join names none.
-func (a *Agent) mayHaveOtherStandby(entry ownerEntry, waiting waitingClient) bool {
-	owner := a.directory.nodes[entry.Owner.Incarnation]
-	if a.isStandby(entry.Room) || owner == nil || a.hasStandbyFailed(waiting.standbyURL) {
+func (t *takeovers) mayHaveOtherStandby(entry ownerEntry, waiting waitingClient) bool {
+	owner := t.directory.nodes[entry.Owner.Incarnation]
+	if t.isStandby(entry.Room) || owner == nil || t.hasStandbyFailed(waiting.standbyURL) {
 		return false
 	}
-	return slices.ContainsFunc(a.peers, func(node *nodeEntry) bool { return node.URL != owner.URL && !node.isSuspected })
+	return slices.ContainsFunc(t.peers, func(node *nodeEntry) bool { return node.URL != owner.URL && !node.isSuspected })
 }
 
 // hasStandbyHadHeadStart does not depend on stable renewals alone, which a store that stalls every second never allows.
-func (a *Agent) hasStandbyHadHeadStart(waiting waitingClient) bool {
-	return a.leases.HasBeenStable(a.now, a.uptime, standbyHeadStart) ||
-		a.uptime-max(waiting.arrivedAt, a.storeOutageAt) >= lease.OutageTimeout+standbyHeadStart
+func (t *takeovers) hasStandbyHadHeadStart(waiting waitingClient) bool {
+	return t.leases.HasBeenStable(t.now, t.uptime, standbyHeadStart) ||
+		t.uptime-max(waiting.arrivedAt, t.storeOutageAt) >= lease.OutageTimeout+standbyHeadStart
 }
 
-func (a *Agent) recordStoreOutage() {
-	if a.leases.HasOutage(a.now) {
-		a.storeOutageAt = a.uptime
-		a.planner.PostponeRebalancing(a.uptime + rebalanceDelay)
+func (t *takeovers) recordStoreOutage() {
+	if t.leases.HasOutage(t.now) {
+		t.storeOutageAt = t.uptime
+		t.planner.PostponeRebalancing(t.uptime + rebalanceDelay)
 	}
 }
 
 // wouldReverseMove reports whether the room has recently moved to an owner that this node has never reached.
 // A standby has reached it, so the owner's silence there is a new failure.
-func (a *Agent) wouldReverseMove(entry ownerEntry) bool {
+func (t *takeovers) wouldReverseMove(entry ownerEntry) bool {
 	interval := unreachableMoveInterval
 	if entry.unreachableCount >= unreachableMoveBurst {
-		interval = max(interval, a.config.ResumeWindow+expiryAllowance)
+		interval = max(interval, t.config.ResumeWindow+expiryAllowance)
 	}
-	isRecent := entry.Reason == store.ClaimUnreachable && a.uptime-entry.seenAt < interval
-	return isRecent && !a.isStandby(entry.Room)
+	isRecent := entry.Reason == store.ClaimUnreachable && t.uptime-entry.seenAt < interval
+	return isRecent && !t.isStandby(entry.Room)
 }
 
-func (a *Agent) getSuspect(node store.Node) *suspect {
-	if a.suspects[node.Incarnation] == nil {
-		a.suspects[node.Incarnation] = &suspect{node: node, aliveAt: a.uptime, distanceDelay: a.regions.getCallDelay(a.directory.nodes[node.Incarnation])}
+func (t *takeovers) getSuspect(node store.Node) *suspect {
+	if t.suspects[node.Incarnation] == nil {
+		t.suspects[node.Incarnation] = &suspect{node: node, aliveAt: t.uptime, distanceDelay: t.regions.getCallDelay(t.directory.nodes[node.Incarnation])}
 	}
-	return a.suspects[node.Incarnation]
+	return t.suspects[node.Incarnation]
 }
 
-func (a *Agent) addWaitingSession(ownership store.Ownership, waiting waitingClient) *suspect {
-	found := a.getSuspect(ownership.Owner)
+// listSuspects tells, by incarnation, whether each probed owner is silent.
+func (t *takeovers) listSuspects() map[string]bool {
+	isSilent := map[string]bool{}
+	for incarnation, probed := range t.suspects {
+		isSilent[incarnation] = !probed.crashed && !probed.isAnswering
+	}
+	return isSilent
+}
+
+func (t *takeovers) addWaitingSession(ownership store.Ownership, waiting waitingClient) *suspect {
+	found := t.getSuspect(ownership.Owner)
 	session := waitingSession{ownership.Room, waiting.secretHash}
 	found.waiting = appendWaitingSession(found.waiting, session)
-	a.unreported.addSession(a.uptime, session)
+	t.reporter.addSession(session)
 	return found
 }
 
 // investigateSuspects polls the peer port and the lease of each owner for which Hellos wait.
-func (a *Agent) investigateSuspects() {
-	for _, incarnation := range slices.Sorted(maps.Keys(a.suspects)) {
-		suspect := a.suspects[incarnation]
-		isWatched, interval := a.uptime < suspect.cutOff.watchedUntil, probeInterval
+func (t *takeovers) investigateSuspects() {
+	for _, incarnation := range slices.Sorted(maps.Keys(t.suspects)) {
+		suspect := t.suspects[incarnation]
+		isWatched, interval := t.uptime < suspect.cutOff.watchedUntil, probeInterval
 		if isWatched {
 			interval = health.Interval
 		}
 		switch isNeeded := len(suspect.waiting) > 0 || isWatched; {
 		case !isNeeded && !suspect.probe.inFlight:
 			if suspect.isAnswering {
-				a.recordAnsweredProbe(suspect.probed)
+				t.reporter.recordAnsweredProbe(suspect.probed)
 			}
-			delete(a.suspects, incarnation)
+			delete(t.suspects, incarnation)
 		case isNeeded && !suspect.crashed:
 			if len(suspect.waiting) > 0 {
-				a.readLeases()
+				t.readLeases()
 			}
-			if suspect.probe.tryStart(a.uptime, interval) {
-				suspect.probed, suspect.probedAt = suspect.waiting, a.uptime
-				a.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: a.self, Draining: a.isDraining || a.degraded, Waiting: suspect.waiting}})
+			if suspect.probe.tryStart(t.uptime, interval) {
+				suspect.probed, suspect.probedAt = suspect.waiting, t.uptime
+				t.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: t.self, Draining: t.isDraining || t.degraded, Waiting: suspect.waiting}})
 			}
 		}
 		suspect.waiting = nil
 	}
 }
 
-func (a *Agent) handleProbeResult(result ProbeResult) {
-	suspect := a.suspects[result.Incarnation]
+func (t *takeovers) handleProbeResult(result ProbeResult) {
+	suspect := t.suspects[result.Incarnation]
 	suspect.probe.finish()
-	if node := a.directory.nodes[result.Incarnation]; node != nil {
-		result.Outcome = node.refusal.recordOutcome(a.now, result.Outcome)
+	if node := t.directory.nodes[result.Incarnation]; node != nil {
+		result.Outcome = node.refusal.recordOutcome(t.now, result.Outcome)
 	}
 	suspect.isAnswering = result.Outcome == ProbeAlive
-	suspect.recordReply(a.uptime, result.Reply)
+	suspect.recordReply(t.uptime, result.Reply)
 	switch result.Outcome {
 	case ProbeAlive:
-		a.recordAnsweredProbe(suspect.probed)
-		suspect.aliveAt, suspect.answered = a.uptime, suspect.probed
-		a.referLinksToRelay(suspect)
-		a.advanceCutOffWatch(suspect, result.Reply)
+		t.reporter.recordAnsweredProbe(suspect.probed)
+		suspect.aliveAt, suspect.answered = t.uptime, suspect.probed
+		t.referLinksToRelay(suspect)
+		t.advanceCutOffWatch(suspect, result.Reply)
 	case ProbeCrashed:
 		suspect.crashed = true
-		NodeLate{Incarnation: result.Incarnation, Silence: health.LateTimeout}.applyTo(a)
-		a.activateStandbys(result.Incarnation, store.ClaimCrash, 0)
+		t.host.recordLateness(NodeLate{Incarnation: result.Incarnation, Silence: health.LateTimeout})
+		t.host.activateStandbys(result.Incarnation, store.ClaimCrash, 0)
 	}
 }

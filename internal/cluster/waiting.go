@@ -28,9 +28,9 @@ type MediaOnlyReport struct {
 }
 
 func (input MediaOnlyReport) applyTo(a *Agent) {
-	a.deliverWaitingRooms([]WaitingRoom{{Room: input.Room, Sessions: input.Sessions}}, true)
+	a.reporter.deliverWaitingRooms([]WaitingRoom{{Room: input.Room, Sessions: input.Sessions}}, true)
 	for _, hash := range input.Sessions {
-		a.unreported.addSession(a.uptime, waitingSession{input.Room, hash})
+		a.reporter.addSession(waitingSession{input.Room, hash})
 	}
 }
 
