@@ -53,7 +53,9 @@ func (p *plan) shouldRebalanceTo(target Node) bool {
 // rebalanceRooms offers the largest rooms that reduce the imbalance.
 func (p *plan) rebalanceRooms() {
 	rooms := slices.DeleteFunc(p.Rooms, func(room Room) bool {
-		return room.Load == 0 || !p.isSettled(room) || room.Arrival.wasRebalanced(p.now) || room.IsPinned || room.IsReconnecting
+		// While a region fills again, its nodes are unequal for a moment.
+		hasJustReturned := room.Arrival.Reason == store.ClaimReturn && p.now-room.Arrival.At < settleDuration
+		return room.Load == 0 || hasJustReturned || !p.isSettled(room) || room.Arrival.wasRebalanced(p.now) || room.IsPinned || room.IsReconnecting
 	})
 	tokenCount := p.countTokens(budget.Load)
 	previousCount, previousLoad := len(p.moves), p.Self.Load

@@ -56,7 +56,8 @@ func (p *plan) returnToHomeRegions() {
 	isOverloaded := p.ExcessLoad > 0
 	p.Rooms = slices.DeleteFunc(p.Rooms, func(room Room) bool {
 		index := slices.IndexFunc(p.RemoteRegions, func(region RemoteRegion) bool { return region.Name == room.HomeRegion })
-		if index < 0 || p.movingCount >= maxRegionReturns || room.IsReconnecting && !isOverloaded || room.Arrival.isForLoad() && room.Arrival.isRecent(p.now) {
+		wasRelieved := room.Arrival.Reason == store.ClaimEvacuation && room.Arrival.isRecent(p.now)
+		if index < 0 || p.movingCount >= maxRegionReturns || room.IsReconnecting && !isOverloaded || wasRelieved {
 			return false
 		}
 		home := &p.RemoteRegions[index]

@@ -41,7 +41,7 @@ type pendingStep struct {
 
 func newAgentDriver(n *node) *agentDriver {
 	return &agentDriver{node: n, machine: cluster.New(cluster.Config{
-		Node: n.self, Host: n.self.Name, Zone: fmt.Sprint("zone-", n.zone), Capacity: nodeCapacity, ResumeWindow: resumeWindow,
+		Node: n.self, Host: n.self.Name, Zone: fmt.Sprint("zone-", n.zone), Region: n.world.formatRegion(n.region), Capacity: nodeCapacity, ResumeWindow: resumeWindow,
 		MediaAddresses: []netip.AddrPort{simenv.GetMediaAddress(n.index)},
 	})}
 }
@@ -136,7 +136,7 @@ func (d *agentDriver) finishStep() {
 
 func (d *agentDriver) executeEffect(effect cluster.Effect, peerByteCount int) {
 	switch n := d.node; effect := effect.(type) {
-	case cluster.RoomClaimed:
+	case cluster.RoomClaimed, cluster.RegionsChanged:
 	case cluster.HedgeAudio:
 		if effect.Silence > 0 {
 			n.counts.events[hedgedRooms] += len(effect.Rooms)

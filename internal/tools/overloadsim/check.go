@@ -44,7 +44,7 @@ func (c check) hasFailed() bool { return c.value > c.limit }
 
 // listChecks returns the invariants of the cluster's reaction to the fault.
 func (r *result) listChecks() []check {
-	return slices.Concat(r.checkService(), r.checkMoves(), r.checkCost(), r.checkRecovery())
+	return slices.Concat(r.checkService(), r.checkMoves(), r.checkCost(), r.checkRecovery(), r.checkRegions())
 }
 
 func (r *result) checkService() []check {
@@ -65,7 +65,7 @@ func (r *result) checkMoves() []check {
 		switch {
 		case c.owner == c.previousOwner:
 			continue
-		case c.reason == store.ClaimReturn && c.owner.self.URL == leftURLs[c.room]:
+		case c.reason == store.ClaimReturn && (c.owner.self.URL == leftURLs[c.room] || c.owner.region != c.previousOwner.region):
 			delete(leftURLs, c.room)
 			continue
 		case c.reason == store.ClaimRebalance:

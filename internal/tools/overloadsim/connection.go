@@ -53,9 +53,9 @@ func (conn *connection) sendSYN() {
 	case c.getSendTick() > s.world.tick || conn.node == c.blockedNode:
 		s.scheduleCall(toTicks(synRetransmissionTimeout), conn.sendSYN)
 	case conn.node.state == nodeCrashed:
-		s.scheduleCall(2*c.latencyTicks, func() { conn.receiveInput(clientstate.Closed{Generation: conn.generation}) })
+		s.scheduleCall(2*c.getLatencyTicks(conn.node), func() { conn.receiveInput(clientstate.Closed{Generation: conn.generation}) })
 	default:
-		s.scheduleCall(2*(handshakeRoundTrips-1)*c.latencyTicks, func() {
+		s.scheduleCall(2*(handshakeRoundTrips-1)*c.getLatencyTicks(conn.node), func() {
 			if conn.hasReachedServer = !conn.isClosedAtClient; conn.hasReachedServer {
 				conn.transmitToServer(conn.queueAccept)
 			}
@@ -74,7 +74,7 @@ func (conn *connection) closeAtClient() {
 }
 
 func (conn *connection) drawArrivalTick(lastTick *int, random *rand.Rand) int {
-	*lastTick = max(*lastTick, conn.node.drawTransmissionTick(conn.client.getSendTick(), random)+conn.client.latencyTicks)
+	*lastTick = max(*lastTick, conn.node.drawTransmissionTick(conn.client.getSendTick(), random)+conn.client.getLatencyTicks(conn.node))
 	return *lastTick
 }
 

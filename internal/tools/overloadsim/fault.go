@@ -54,6 +54,10 @@ type allowance struct {
 	needsVotes bool
 	// needsRelays tells that other nodes may relay the affected clients.
 	needsRelays bool
+	// hasRegions tells that the fault needs regions, and losesRegion that it stops one.
+	hasRegions, losesRegion bool
+	// extraSeconds extends the time for the recovery.
+	extraSeconds int
 	// overloadsPerNode is how often each node may begin and end to shed media, which it publishes.
 	overloadsPerNode int
 	// These two are means over the affected clients.
@@ -67,7 +71,9 @@ var (
 	failoverAllowance  = allowance{mayMoveRooms: true, connectionsPerClient: 3, timeWithoutMedia: 50 * time.Millisecond}
 )
 
-var faults = []fault{
+var faults = append(clusterFaults, regionFaults...)
+
+var clusterFaults = []fault{
 	{"none", "nothing fails", 0, func(*world, time.Duration) []*node { return nil }, allowance{}},
 	{"store-stall", "the whole store stops", 6 * time.Second, stallStore, allowance{needsVotes: true}},
 	{"store-stall-joins", "the whole store stops, and a twentieth more clients join", 6 * time.Second, stallStoreWithJoins,

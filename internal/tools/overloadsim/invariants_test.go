@@ -91,6 +91,8 @@ func TestReactionIsSmallerThanTheFault(t *testing.T) {
 		case f.name == "busy-zone-loss" && !*isFull:
 			// It sizes the processors by the load, so it needs full nodes.
 			config.nodeCount, config.roomScale = smallNodeCount, 1
+		case f.hasRegions && f.name != "region-leader-loss" && !*isFull:
+			config.nodeCount = smallNodeCount
 		case slices.Contains(faultVariants, f.name) && !*isFull:
 			config.nodeCount = 2 * smallNodeCount
 		}

@@ -100,10 +100,10 @@ func (c *client) isPathWorking(path *mediaPath) bool {
 func (c *client) startHandshake(path *mediaPath) {
 	n, w := path.node, c.shard.world
 	path.hasStartedHandshake = true
-	c.shard.sendMessage(n.actor, w.tick+(2*handshakeRoundTrips-1)*c.latencyTicks, func() {
+	c.shard.sendMessage(n.actor, w.tick+(2*handshakeRoundTrips-1)*c.getLatencyTicks(n), func() {
 		n.queueJob(func() {
 			n.chargeWork(dtlsHandshake, 1)
-			n.sendMessage(c.shard.actor, n.drawHandshakeTick()+c.latencyTicks, func() {
+			n.sendMessage(c.shard.actor, n.drawHandshakeTick()+c.getLatencyTicks(n), func() {
 				path.hasKeys = true
 				c.queueStep()
 			})
@@ -131,13 +131,14 @@ func (c *client) receivePackets(path *mediaPath) {
 		if path.route != target && path.transportID == c.sendID {
 			c.chargeRelayedMedia(path, table.ActivityInterval)
 		}
-		c.shard.sendMessage(target.actor, tick+c.latencyTicks, func() {
+		c.shard.sendMessage(target.actor, tick+c.getLatencyTicks(target), func() {
 			if server.driver.deliverInput(received); received.RelayURL == "" {
 				target.reachability.RecordDatagram(target.world.readClock())
 			}
 		})
 	}
 	if path.transportID == c.sendID && server.driver.isForwarding() {
+		c.longestGapTicks = max(c.longestGapTicks, tick-max(c.mediaTick, c.shard.world.faultTick))
 		c.mediaTick, c.inbox = tick, append(c.inbox, clientstate.MediaReceived{})
 	}
 }

@@ -129,7 +129,7 @@ func (c *peerClient) callPeer(target store.Node, isFeed bool, byteCount int, bui
 	}
 	n.counts.events[peerCalls]++
 	if peer.state == nodeCrashed || peer.self != target {
-		n.scheduleCall(1, func() { n.queueJob(func() { finishCall(cluster.ProbeCrashed, nil, 0) }) })
+		n.scheduleCall(2*w.getDelayTicks(n.region, peer.region), func() { n.queueJob(func() { finishCall(cluster.ProbeCrashed, nil, 0) }) })
 		return
 	}
 	n.scheduleCall(deadlineTick-w.tick, func() { n.queueJob(func() { finishCall(cluster.ProbeSilent, nil, 0) }) })
@@ -139,12 +139,14 @@ func (c *peerClient) callPeer(target store.Node, isFeed bool, byteCount int, bui
 		}
 		handshakeCount := c.acquireConnection(peerConnection{peer, isFeed})
 		n.chargeWork(peerCall, 1)
-		c.transmitMessage(peer, byteCount, deadlineTick, func() {
+		// TCP and TLS take two round trips.
+		setupTicks := 4 * handshakeCount * w.getDelayTicks(n.region, peer.region)
+		c.transmitMessage(peer, byteCount, setupTicks, deadlineTick, func() {
 			peer.chargeWork(peerHandshake, handshakeCount)
 			peer.chargeWork(peerCall, 1)
 			peer.chargeWork(jsonByte, byteCount)
 			peer.agent.deliverInput(buildRequest(func(reply any, replyByteCount int) {
-				peer.peers.transmitMessage(n, replyByteCount, deadlineTick, func() { finishCall(cluster.ProbeAlive, reply, replyByteCount) })
+				peer.peers.transmitMessage(n, replyByteCount, 0, deadlineTick, func() { finishCall(cluster.ProbeAlive, reply, replyByteCount) })
 			}))
 		})
 	})
@@ -169,12 +171,12 @@ func (c *peerClient) acquireConnection(connection peerConnection) (handshakeCoun
 }
 
 // transmitMessage encodes byteCount bytes, and runs job on peer when they arrive, unless the link is busy until deadlineTick.
-func (c *peerClient) transmitMessage(peer *node, byteCount, deadlineTick int, job func()) {
+func (c *peerClient) transmitMessage(peer *node, byteCount, setupTicks, deadlineTick int, job func()) {
 	n := c.node
 	if n.chargeWork(jsonByte, byteCount); c.link.idleAt >= toDuration(deadlineTick) {
 		return
 	}
 	n.counts.events[peerBytes] += headerBytes + byteCount
 	tick := c.link.reserve(n.world.tick, headerBytes+byteCount)
-	n.sendMessage(peer.actor, peer.drawTransmissionTick(n.drawTransmissionTick(tick, n.random), n.random)+1, func() { peer.queueJob(job) })
+	n.sendMessage(peer.actor, n.getArrivalTick(peer, peer.drawTransmissionTick(n.drawTransmissionTick(tick, n.random), n.random))+setupTicks+1, func() { peer.queueJob(job) })
 }

@@ -33,7 +33,7 @@ func (n *node) openTunnel(open cluster.OpenTunnel) {
 func (conn *connection) sendThroughTunnel(other *connection, job func()) {
 	n := conn.node
 	n.chargeWork(clientMessage, 1)
-	conn.tunnelTick = max(conn.tunnelTick, other.node.drawTransmissionTick(n.drawTransmissionTick(n.world.tick, n.random), n.random)+1)
+	conn.tunnelTick = max(conn.tunnelTick, n.getArrivalTick(other.node, other.node.drawTransmissionTick(n.drawTransmissionTick(n.world.tick, n.random), n.random))+1)
 	n.sendMessage(other.node.actor, conn.tunnelTick, func() { other.node.queueJob(job) })
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -24,6 +25,8 @@ type result struct {
 	affectedClientCount int
 	// baseline has the seconds before the fault, and seconds those from its start on.
 	baseline, seconds []second
+	// regions is nil for a cluster without regions.
+	regions *regionOutcome
 }
 
 // second is what happened in one second of a run.
@@ -38,6 +41,9 @@ type second struct {
 // runFault warms a new cluster up, injects f, and runs until afterSeconds after its end. It passes each second from
 // the baseline on to reportSecond, with its end relative to the start of the fault.
 func runFault(config config, f fault, afterSeconds int, reportSecond func(endSeconds int, s *second)) *result {
+	if f.hasRegions {
+		config.regionCount = cmp.Or(config.regionCount, defaultRegionCount)
+	}
 	w := newWorld(config)
 	w.advanceClock(warmupDuration)
 	w.chargesWork = true
@@ -51,6 +57,7 @@ func runFault(config config, f fault, afterSeconds int, reportSecond func(endSec
 		return seconds
 	}
 	r := &result{fault: f, nodeCount: config.nodeCount, baseline: runSeconds(-baselineSeconds, 0)}
+	w.faultTick = w.tick
 	r.faultyNodes = f.inject(w, f.duration)
 	for _, c := range w.listClients() {
 		r.clientCount++
@@ -59,7 +66,10 @@ func runFault(config config, f fault, afterSeconds int, reportSecond func(endSec
 			r.affectedClientCount++
 		}
 	}
-	r.seconds = runSeconds(0, f.getSeconds()+afterSeconds)
+	r.seconds = runSeconds(0, f.getSeconds()+f.extraSeconds+afterSeconds)
+	if config.regionCount > 0 {
+		r.regions = new(w.describeRegions())
+	}
 	return r
 }
 

@@ -32,6 +32,7 @@ var oneWayLatencies = []time.Duration{
 type shard struct {
 	*actor
 	homeName string
+	region   int
 	seedURLs []string
 	// rooms has the clients of each room.
 	rooms                  [][]*client
@@ -39,7 +40,7 @@ type shard struct {
 }
 
 func newShard(w *world, home *node) *shard {
-	s := &shard{actor: w.addActor(), homeName: home.self.Name, seedURLs: []string{home.self.URL}}
+	s := &shard{actor: w.addActor(), homeName: home.self.Name, region: home.region, seedURLs: []string{home.self.URL}}
 	for _, index := range s.random.Perm(w.nodeCount) {
 		if index != home.index && len(s.seedURLs) != w.seedURLCount {
 			s.seedURLs = append(s.seedURLs, w.nodes[index].self.URL)

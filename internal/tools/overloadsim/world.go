@@ -1,6 +1,7 @@
 package main
 
 import (
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"sync"
@@ -14,6 +15,9 @@ var wallClockStart = time.Date(2030, time.January, 1, 0, 0, 1, 500_000_000, time
 // config describes the simulated cluster.
 type config struct {
 	nodeCount int
+	// regionCount is 0 for a cluster without regions. regionRTT is the round trip between two.
+	regionCount int
+	regionRTT   time.Duration
 	// roomScale is the fraction of 100 rooms and 750 clients per node.
 	roomScale float64
 	// seedURLCount is the number of nodes that a client is configured with, or 0 for all.
@@ -26,13 +30,14 @@ type config struct {
 }
 
 // peakConfig is the cluster that rsfu is designed for: 60 nodes, 6,000 rooms and 45,000 clients.
-var peakConfig = config{nodeCount: 60, roomScale: 1, slowdown: 3, seed: 1}
+var peakConfig = config{nodeCount: 60, regionRTT: 80 * time.Millisecond, roomScale: 1, slowdown: 3, seed: 1}
 
 // world is one simulated cluster with its clients.
 type world struct {
 	config
-	tick   int
-	random *rand.Rand
+	// faultTick is math.MaxInt until the fault starts.
+	tick, faultTick int
+	random          *rand.Rand
 	// chargesWork is false during the warmup, whose joins are ten times as dense as real ones.
 	chargesWork bool
 	// actions run between two ticks, so they may change any actor. They are indexed by tick.
@@ -47,7 +52,7 @@ type world struct {
 
 func newWorld(config config) *world {
 	w := &world{
-		config: config, random: rand.New(rand.NewPCG(config.seed, 0)), actions: map[int][]func(){},
+		config: config, faultTick: math.MaxInt, random: rand.New(rand.NewPCG(config.seed, 0)), actions: map[int][]func(){},
 		nodes: make([]*node, config.nodeCount), nodesByURL: map[string]*node{},
 	}
 	w.store = newStoreActor(w)

@@ -45,7 +45,7 @@ func (w *world) startClient(roomName, identity string) {
 		process: newProcess(w), index: len(w.clients), partitions: map[*host]*faultCount{}, trackTransportIDs: map[string]uint64{},
 		latency: drawItem(w, []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}),
 		claims: auth.Claims{
-			Room: roomName, Identity: identity, Grants: auth.AllGrants(), ExpiresAt: wallClockStart.Add(w.now + tokenLifetime),
+			Room: roomName, Identity: identity, Region: w.regions.formatRegion(getRoomRegion(roomName)), Grants: auth.AllGrants(), ExpiresAt: wallClockStart.Add(w.now + tokenLifetime),
 		},
 		application:  application{trackKinds: map[string]protocol.TrackKind{}},
 		observations: observations{requests: map[uint64]*observedRequest{}},

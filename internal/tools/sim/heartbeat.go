@@ -12,7 +12,7 @@ const socketBufferCapacity = 64
 
 var verdictNames = map[health.Verdict]string{
 	health.Silent: "silent", health.Refused: "refused", health.Stuttering: "stuttering",
-	health.Recovered: "recovered", health.Heard: "heard", health.Unheard: "unheard",
+	health.Recovered: "recovered", health.Heard: "heard", health.Unheard: "unheard", health.Measured: "measured",
 }
 
 // monitor does what package heartbeat does for one incarnation. Its steps do not count toward a
@@ -21,7 +21,7 @@ type monitor struct {
 	node      *node
 	detector  *health.Detector
 	startTime time.Time
-	// received is the socket's buffer. A datagram takes no time, but waits for the next step.
+	// received is the socket's buffer. Within a region a datagram takes no time, but waits for the next step.
 	received []health.Heartbeat
 }
 
@@ -57,9 +57,17 @@ func (m *monitor) runInterval() {
 		case n.host.dropsHeartbeats() || target.dropsHeartbeats() || n.host.isPartitionedFrom(target):
 		case target.node.dead:
 			m.detector.RecordRefusal(member.Incarnation)
-		case len(target.node.monitor.received) < socketBufferCapacity:
-			target.node.monitor.received = append(target.node.monitor.received, heartbeat)
+		case target.region == n.host.region:
+			target.node.monitor.receiveHeartbeat(heartbeat)
+		default:
+			n.world.schedule(n.world.regions.getDelay(n.host.region, target.region), func() { target.node.monitor.receiveHeartbeat(heartbeat) })
 		}
+	}
+}
+
+func (m *monitor) receiveHeartbeat(heartbeat health.Heartbeat) {
+	if len(m.received) < socketBufferCapacity {
+		m.received = append(m.received, heartbeat)
 	}
 }
 

@@ -102,10 +102,10 @@ func (c *client) reportActivity(path *mediaPath) {
 func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Input {
 	for _, path := range c.paths {
 		inputs = c.appendStandbyChange(inputs, path)
-		_, entry := c.findServerEnd(path)
+		running, entry := c.findServerEnd(path)
 		if entry != nil {
 			c.reportActivity(path)
-			if path.TransportID == c.selection.SendID && len(path.Receiving) > 0 && c.index%3 == 0 {
+			if path.TransportID == c.selection.SendID && len(path.Receiving) > 0 && c.index%3 == 0 && running.mayForward() {
 				inputs = append(inputs, clientstate.MediaReceived{})
 			}
 		}

@@ -24,7 +24,9 @@ var sdpPattern = regexp.MustCompile(`,"sdp":"[^"]*"`)
 type pipe struct {
 	world      *world
 	maxLatency time.Duration
-	isBlocked  func() bool
+	// delay is added to the latency, for the distance between regions.
+	delay     time.Duration
+	isBlocked func() bool
 	// severed drops everything, as after a change of address.
 	severed bool
 	queue   []func()
@@ -35,7 +37,7 @@ type pipe struct {
 
 func (p *pipe) send(deliver func()) {
 	p.queue = append(p.queue, deliver)
-	p.world.schedule(p.world.drawDuration(p.maxLatency/2, p.maxLatency), func() {
+	p.world.schedule(p.delay+p.world.drawDuration(p.maxLatency/2, p.maxLatency), func() {
 		if p.dueCount++; !p.stalled {
 			p.flush()
 		}
@@ -72,6 +74,7 @@ type connection struct {
 
 func (c *client) dialHost(generation uint64, target *host) *connection {
 	path := pipe{world: c.world, maxLatency: c.latency, isBlocked: func() bool { return !c.canReach(target) }}
+	path.delay = c.world.regions.getDelay(getRoomRegion(c.claims.Room), target.region)
 	conn := &connection{client: c, generation: generation, up: path, down: path}
 	conn.up.send(func() {
 		if conn.node = target.node; conn.node.dead {

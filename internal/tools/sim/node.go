@@ -27,6 +27,9 @@ type host struct {
 	url          string
 	node         *node // the latest, which may be dead
 	mediaAddress netip.AddrPort
+	// region is 0 in a run without regions. restartsAt is the end of its crash.
+	region     int
+	restartsAt time.Duration
 
 	pairPartitions                                                 map[*host]*faultCount
 	startCount                                                     int
@@ -38,7 +41,11 @@ type host struct {
 
 func newHost(w *world, index int) *host {
 	name := fmt.Sprint("node-", index)
-	return &host{world: w, name: name, url: "ws://" + name, mediaAddress: simenv.GetMediaAddress(index), pairPartitions: map[*host]*faultCount{}}
+	region := 0
+	if count := w.regions.nodesPerRegion; count > 0 {
+		region = index / count
+	}
+	return &host{world: w, region: region, name: name, url: "ws://" + name, mediaAddress: simenv.GetMediaAddress(index), pairPartitions: map[*host]*faultCount{}}
 }
 
 func (w *world) findHost(url string) *host {
@@ -94,13 +101,19 @@ func (h *host) startNode() {
 	if h.node != nil && !h.node.dead {
 		return
 	}
+	if w.now < h.restartsAt {
+		w.schedule(h.restartsAt-w.now, h.startNode)
+		return
+	}
 	h.startCount++
 	self := store.Node{Node: protocol.Node{Name: h.name, Incarnation: fmt.Sprint(h.name, ".", h.startCount), URL: h.url}, PeerURL: h.url}
 	n := &node{
 		process: newProcess(w), host: h, self: self,
-		agent: cluster.New(cluster.Config{Node: self, Capacity: nodeCapacity, ResumeWindow: resumeWindow, MediaAddresses: []netip.AddrPort{h.mediaAddress}}),
+		agent: cluster.New(cluster.Config{
+			Node: self, Region: w.regions.formatRegion(h.region), Capacity: nodeCapacity, ResumeWindow: resumeWindow, MediaAddresses: []netip.AddrPort{h.mediaAddress},
+		}),
 	}
-	n.watch = pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
+	n.watch = pipe{world: w, delay: w.regions.getStoreDelay(h.region), maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n
 	w.logf("%s starts", self.Incarnation)
 	n.startMonitor()
@@ -155,6 +168,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.RoomClaimed:
 		n.world.logf("%s claims %v: %s", n.self.Incarnation, effect.Room, effect.Reason)
 		n.world.counts["claim: "+string(effect.Reason)]++
+	case cluster.RegionsChanged:
 	case cluster.StartReplica:
 		n.startReplica(effect.Replica)
 	case cluster.LimitForwarding:
@@ -224,7 +238,8 @@ func (n *node) callPeer(target store.Node, input cluster.Input, report func(clus
 		}
 	}
 	w.schedule(cluster.ProbeTimeout, func() { reportOnce(cluster.ProbeSilent) })
-	path := pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool {
+	// The reply takes no time, so the request takes the whole round trip.
+	path := pipe{world: w, delay: 2 * w.regions.getDelay(n.host.region, targetHost.region), maxLatency: clusterLatency, isBlocked: func() bool {
 		return n.host.isPartitionedFrom(targetHost)
 	}}
 	path.send(func() {

@@ -16,7 +16,7 @@ func (n *node) openTunnel(open cluster.OpenTunnel) {
 	w.logf("%s #%d: %s opens a tunnel to %s", near.client, near.generation, n.self.Incarnation, open.Target.Incarnation)
 	w.counts["tunnel opened"]++
 	target := w.findHost(open.Target.PeerURL)
-	path := pipe{world: w, maxLatency: clusterLatency, isBlocked: func() bool { return n.host.isPartitionedFrom(target) }}
+	path := pipe{world: w, delay: w.regions.getDelay(n.host.region, target.region), maxLatency: clusterLatency, isBlocked: func() bool { return n.host.isPartitionedFrom(target) }}
 	far := &connection{client: near.client, generation: near.generation, up: path, down: path, near: near, node: target.node, acceptedAt: near.acceptedAt}
 	if near.serverClosed || far.node.self != open.Target || far.node.dead {
 		near.closeAtServer()

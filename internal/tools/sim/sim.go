@@ -57,7 +57,8 @@ type world struct {
 	// messages is nil in a run without messages.
 	messages *messageOracle
 	// moving is nil in a run without the moving transport.
-	moving *movingSettings
+	moving  *movingSettings
+	regions regionLayout
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.
@@ -68,7 +69,7 @@ func Run(seed uint64, trace io.Writer) Result {
 // eventScheduler schedules what happens in phase, and returns phase or a longer duration.
 type eventScheduler func(w *world, phase time.Duration) time.Duration
 
-func runSeed(seed uint64, trace io.Writer, scheduleEvents eventScheduler) (result Result) {
+func runSeed(seed uint64, trace io.Writer, scheduleEvents eventScheduler, options ...func(*world)) (result Result) {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, hasBackend: seed%3 == 0, blocksHeartbeats: seed%4 == 0}
 	w.store = &simulatedStore{world: w, Store: memstore.New()}
 	w.oracle = &oracle{world: w, rooms: map[string]*roomHistory{}, webhooks: map[int64][]replica.Delivery{}}
@@ -84,6 +85,9 @@ func runSeed(seed uint64, trace io.Writer, scheduleEvents eventScheduler) (resul
 		_, _ = fmt.Fprint(digest, w.now, w.lastOrder, w.random.Uint64(), w.counts)
 		result.Counts, result.Digest = w.counts, digest.Sum64()
 	}()
+	for _, applyOption := range options {
+		applyOption(w)
+	}
 	w.runPhases(scheduleEvents)
 	return result
 }
@@ -95,7 +99,7 @@ func (w *world) runPhases(scheduleEvents eventScheduler) {
 	if isLong {
 		faultPhase += resumeWindow
 	}
-	for index := range 2 + w.random.IntN(3) {
+	for index := range w.drawHostCount() {
 		w.hosts = append(w.hosts, newHost(w, index))
 		w.hosts[index].startNode()
 	}
@@ -115,6 +119,9 @@ func (w *world) runPhases(scheduleEvents eventScheduler) {
 		host.startNode()
 	}
 	w.runUntil("converge", convergenceTimeout, w.oracle.findDivergence)
+	if w.regions.nodesPerRegion > 0 {
+		w.runUntil("return to the home regions", regionReturnTimeout, w.findDisplacedRoom)
+	}
 	if isLong {
 		for _, client := range w.clients {
 			client.leaveRoom()

@@ -36,7 +36,8 @@ func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func()
 		defer s.notifyWatchers()
 		return request(s)
 	}
-	w.schedule(w.drawDuration(0, clusterLatency), func() {
+	delay := w.regions.getStoreDelay(n.host.region)
+	w.schedule(delay+w.drawDuration(0, clusterLatency), func() {
 		if n.host.storeReplyLosses > 0 {
 			execute()
 			w.schedule(storeTimeout, func() { n.execute(request(simenv.TimeoutStore{})) })
@@ -44,7 +45,7 @@ func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func()
 		}
 		if !s.isUnreachable(n) && (s.flakyFaults == 0 || w.random.IntN(3) > 0) {
 			deliver := execute()
-			w.schedule(w.drawDuration(0, clusterLatency), func() { n.execute(deliver) })
+			w.schedule(delay+w.drawDuration(0, clusterLatency), func() { n.execute(deliver) })
 			return
 		}
 		w.schedule(storeTimeout, func() { n.execute(request(simenv.TimeoutStore{})) })
