@@ -61,6 +61,7 @@ var testCases = []testCase{
 	{name: "owner-partitioned-from-store", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "full-partition", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "owner-crash", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertAllRestored(scenario.KillNode)}},
+	{name: "large-room", assertions: []assertion{assertTakeover, assertAllRestored(scenario.KillNode)}},
 	{name: "wiped-store-member", assertions: []assertion{assertDurabilityChecked}},
 	{name: "killed-store-leader", assertions: []assertion{assertDurabilityChecked}},
 	{name: "owner-restart", assertions: []assertion{assertHandover, assertAllRestored(scenario.RestartNode)}},
