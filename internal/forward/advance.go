@@ -121,9 +121,8 @@ func (d *downlink) confirmAdvance(report rtcp.ReceptionReport) (isUnconfirmed bo
 func (g *grantedStream) leavePin() {
 	d := g.downlink
 	if number, found := g.stream.FindUsableNumber(d.GetNextIndex(), mirror.Mapping{}); found && number > d.GetNextIndex() {
-		d.SkipTo(number, 0)
+		g.skipNumbers(number, 0)
 		d.restartFromSource()
-		g.peer.room.counts.Skips++
 	}
 }
 

@@ -27,13 +27,17 @@ type grantedStream struct {
 	hold      hold
 	advance   advance
 	isWatched bool
+	// hasSent tells that a packet has followed the last endPinning.
+	hasSent bool
 }
 
-// hold withholds the packets of source from firstIndex on, of which the grant has refused the first as number under mapping.
+// hold withholds the packets of source from firstIndex on, of which the grant has refused the first as number and
+// timestamp under mapping.
 // source is nil while there is none.
 type hold struct {
 	source             *uplink
 	firstIndex, number uint64
+	timestamp          uint32
 	mapping            mirror.Mapping
 	startedAt          time.Time
 }
@@ -86,11 +90,11 @@ func (g *grantedStream) detachDownlink() {
 // endPinning precedes or follows a change of d's mapping. If the standby learns of that before the next packet, none waits.
 func (d *downlink) endPinning() {
 	if g := d.grant; g != nil && g.stream != nil {
-		if g.stream.IsPinning() || d.steadyStream != nil {
+		if g.hasSent {
 			g.peer.MarkPositionChanged(g.ssrc)
 			g.peer.room.hasChanges = true
 		}
-		d.steadyStream = nil
+		d.steadyStream, g.hasSent = nil, false
 		g.stream.SetPinning(false)
 	}
 }
@@ -111,7 +115,7 @@ func (d *downlink) maySend(source, packet *rtpstream.Packet) bool {
 		return true
 	}
 	mapping := d.getMapping(source, packet)
-	return d.steadyStream != nil && d.steadyStream.ExtendRun(packet.Index, mapping) || d.grant.assignNumber(source.Index, packet.Index, mapping)
+	return d.steadyStream != nil && d.steadyStream.ExtendRun(packet.Index, mapping) || d.grant.assignNumber(source.Index, packet, mapping)
 }
 
 // mayRepeat is maySend for a retransmission.
@@ -129,8 +133,8 @@ func (g *grantedStream) repeatNumber(number uint64) (isAllowed bool) {
 	return isAllowed
 }
 
-func (g *grantedStream) assignNumber(sourceIndex, number uint64, mapping mirror.Mapping) (isAllowed bool) {
-	d, stream := g.downlink, g.stream
+func (g *grantedStream) assignNumber(sourceIndex uint64, packet *rtpstream.Packet, mapping mirror.Mapping) (isAllowed bool) {
+	d, stream, number := g.downlink, g.stream, packet.Index
 	switch {
 	case stream == nil:
 		return false
@@ -145,15 +149,16 @@ func (g *grantedStream) assignNumber(sourceIndex, number uint64, mapping mirror.
 		_, isAllowed = stream.AssignIndex(number, mapping)
 	}
 	if !isAllowed {
-		g.startHold(hold{d.track.source, sourceIndex, number, mapping, d.peer.router.now})
+		g.startHold(hold{d.track.source, sourceIndex, number, packet.Timestamp, mapping, d.peer.router.now})
 		return false
 	}
-	if mapping != previousMapping || d.steadyStream == nil && len(stream.AdvanceIndexes()) == 0 {
+	if mapping != previousMapping || !g.hasSent {
 		g.peer.MarkPositionChanged(g.ssrc)
 	}
 	g.peer.MarkStreamsChanged()
-	stream.SetPinning(d.track.simulcast == nil || d.level.Spatial == d.track.layer)
-	if d.steadyStream = nil; len(stream.AdvanceIndexes()) == 0 {
+	isSwitching := d.track.simulcast != nil && d.level.Spatial != d.track.layer
+	stream.SetPinning(!isSwitching)
+	if d.steadyStream, g.hasSent = nil, true; !isSwitching && len(stream.AdvanceIndexes()) == 0 {
 		d.steadyStream = stream
 	}
 	if stream.CountRemainingNumbers() < minReclaimCount {
@@ -215,10 +220,20 @@ func (g *grantedStream) releaseHold() {
 		return
 	} else if number != ended.number {
 		number, _ = g.stream.FindUsableNumber(max(number, d.GetNextIndex()), mirror.Mapping{})
-		d.SkipTo(number, ended.firstIndex)
-		g.peer.room.counts.Skips++
+		d.Rewind(d.peer.router.now, ended.timestamp)
+		g.skipNumbers(number, ended.firstIndex)
 	}
-	if d.backfillPackets(ended.firstIndex, rtpstream.MaxOutageCount); d.IsWaiting() {
+	if d.IsWaiting() && ended.source.isResendingVideo() {
+		d.restartFromSource()
+	} else if d.backfillPackets(ended.firstIndex, rtpstream.MaxOutageCount); d.IsWaiting() {
 		d.requestStartKeyframe()
 	}
+}
+
+// skipNumbers starts a segment at number. The previous replica may have got further than the packets that this one has resent.
+func (g *grantedStream) skipNumbers(number, minSourceIndex uint64) {
+	if g.downlink.SkipTo(number, minSourceIndex); g.peer.isInherited && g.stream.HasReservations() {
+		g.downlink.FollowPosition(g.position)
+	}
+	g.peer.room.counts.Skips++
 }

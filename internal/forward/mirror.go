@@ -124,12 +124,8 @@ func (m *roomMirror) sendMessage() {
 	m.nextMessageAt = r.now.Add(MirrorInterval - time.Duration(r.now.UnixNano())%MirrorInterval)
 	message := m.sender.GetPendingMessage()
 	if message == nil {
-		for _, mirrored := range m.peers {
-			if p := mirrored.peer; !p.isClosed && !p.entry.IsReplaced {
-				mirrored.RecordState(r.now, mirrored)
-			}
-		}
-		message, m.hasChanges, m.isUrgent = m.sender.BuildMessage(r.table.Sequence, r.table.ChangedAt), false, false
+		isComplete := m.recordPeers()
+		message, m.hasChanges, m.isUrgent = m.sender.BuildMessage(r.table.Sequence, r.table.ChangedAt, isComplete), !isComplete, !isComplete
 	}
 	if m.isCalling = message != nil; !m.isCalling {
 		return
@@ -141,6 +137,20 @@ func (m *roomMirror) sendMessage() {
 			r.room.schedule()
 		}
 	}})
+}
+
+// recordPeers stops once the message is full. The next one starts with the remaining peers.
+func (m *roomMirror) recordPeers() (isComplete bool) {
+	for index, mirrored := range m.peers {
+		if m.sender.IsMessageFull() {
+			m.peers = slices.Concat(m.peers[index:], m.peers[:index])
+			return false
+		}
+		if p := mirrored.peer; !p.isClosed && !p.entry.IsReplaced {
+			mirrored.RecordState(m.router.now, mirrored)
+		}
+	}
+	return true
 }
 
 func (m *roomMirror) finishCall(redirectCount int, reply []byte) {

@@ -2,7 +2,6 @@ package forward
 
 import (
 	"bytes"
-	"encoding/binary"
 	"net"
 	"slices"
 	"sync"
@@ -10,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/pion/srtp/v3"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/noncetest"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
@@ -146,32 +145,20 @@ func (c *movingCall) pauseRoom(r *testRoom) (wake func()) {
 	return wake
 }
 
-// auditNonces finds the rollover counter of each datagram by trial, with an independent implementation. It returns the counters in use.
-func (c *movingCall) auditNonces() (rolloverCounters map[uint32]bool) {
+// auditNonces returns the number of rollover counters that the camera has used.
+func (c *movingCall) auditNonces() (counterCount int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	rolloverCounters = map[uint32]bool{}
 	for i, datagrams := range c.datagrams {
-		byIndex := map[uint64][]byte{}
+		audit, err := noncetest.NewAudit(c.keys[i][2:18], c.keys[i][18:30])
+		require.NoError(c.t, err)
 		for _, datagram := range datagrams {
-			counter := uint32(0)
-			for ; ; counter++ {
-				require.Less(c.t, counter, uint32(20), "the datagram is not authentic")
-				context, err := srtp.CreateContext(c.keys[i][2:18], c.keys[i][18:30], srtp.ProtectionProfileAeadAes128Gcm)
-				require.NoError(c.t, err)
-				context.SetROC(transport.ReadSSRC(datagram), counter)
-				if _, err := context.DecryptRTP(nil, datagram, nil); err == nil {
-					break
-				}
-			}
-			index := uint64(counter)<<16 | uint64(binary.BigEndian.Uint16(datagram[2:]))
-			if previous, found := byIndex[index]; found {
-				require.Equal(c.t, previous, datagram, "two datagrams have the index %d", index)
-			}
-			byIndex[index], rolloverCounters[counter] = datagram, true
+			_, err := audit.AddDatagram(datagram)
+			require.NoError(c.t, err)
 		}
+		counterCount = max(counterCount, audit.CountRolloverCounters())
 	}
-	return rolloverCounters
+	return counterCount
 }
 
 func (c *movingCall) requireNoKeyframeRequest() {
@@ -191,7 +178,7 @@ func TestPlannedMovesLoseNoPacketAndNeedNoKeyframe(t *testing.T) {
 		c.requireNoKeyframeRequest()
 	}
 	c.requireAllPackets()
-	require.Len(t, c.auditNonces(), 4)
+	require.Equal(t, 4, c.auditNonces())
 }
 
 func TestPausedReplicaThatWakesReusesNoNonce(t *testing.T) {
@@ -210,7 +197,7 @@ func TestPausedReplicaThatWakesReusesNoNonce(t *testing.T) {
 	c.sendPackets(20)
 	c.requireAllPackets()
 	c.requireNoKeyframeRequest()
-	require.Len(t, c.auditNonces(), 2)
+	require.Equal(t, 2, c.auditNonces())
 }
 
 func TestDeadStandbyCostsNoPacketAndNoKeyframe(t *testing.T) {
@@ -227,7 +214,7 @@ func TestDeadStandbyCostsNoPacketAndNoKeyframe(t *testing.T) {
 	c.sendPackets(20)
 	c.requireAllPackets()
 	c.requireNoKeyframeRequest()
-	require.Len(t, c.auditNonces(), 4)
+	require.Equal(t, 4, c.auditNonces())
 }
 
 func TestNewMappingIsNotSilencedByASilentStandby(t *testing.T) {

@@ -161,9 +161,6 @@ func (s *Stream[M]) getPinnedRange(checkpoint *Checkpoint[M]) reservation[M] {
 // CountRemainingNumbers returns how many numbers follow the highest used one before the stream's range ends.
 func (s *Stream[M]) CountRemainingNumbers() uint64 { return s.endNumber - s.nextNumber }
 
-// IsPinning returns the value of SetPinning.
-func (s *Stream[M]) IsPinning() bool { return !s.isPinningDisabled }
-
 // SetPinning tells whether checkpoints pin the current mapping, as they do at first. Another mapping can continue without
 // a gap in the numbers only once the standby has acknowledged a checkpoint without a pin.
 func (s *Stream[M]) SetPinning(isEnabled bool) { s.isPinningDisabled = !isEnabled }

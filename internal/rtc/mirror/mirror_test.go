@@ -75,7 +75,7 @@ func (p *pair) GetPosition(uint32) (Position, bool) {
 // exchangeMessage returns the message, which has had its reply.
 func (p *pair) exchangeMessage() []byte {
 	p.transport.RecordState(p.now, p)
-	data := p.BuildMessage(p.changedAt+1, p.changedAt)
+	data := p.BuildMessage(p.changedAt+1, p.changedAt, true)
 	if data != nil {
 		require.True(p.t, p.ReceiveReply(p.deliverMessage(data)))
 	}

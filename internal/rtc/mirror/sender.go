@@ -7,8 +7,12 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/indexgrant"
 )
 
-// transportIDLimit keeps an id short in a message, and exact as a number in JavaScript.
-const transportIDLimit = 1 << 48
+const (
+	// transportIDLimit keeps an id short in a message.
+	transportIDLimit = 1 << 48
+	// A message takes no further transport from about maxMessageBytes on. A downlink's checkpoint and position have about downlinkBytes.
+	maxMessageBytes, downlinkBytes = 256 << 10, 100
+)
 
 // Sender is the active replica's end. It holds the index grants, and so lasts as long as the keys of its transports. It
 // has at most one message in flight.
@@ -22,6 +26,8 @@ type Sender struct {
 	next message
 	// pending is the encoded message that has no reply yet.
 	pending []byte
+	// recordedBytes estimates the large parts of the next message.
+	recordedBytes int
 	// uplinks is a buffer of Transport.RecordState.
 	uplinks []UplinkState
 }
@@ -88,12 +94,19 @@ func (s *Sender) ReceiveRelease(token indexgrant.Token) {
 // GetPendingMessage returns the last result of BuildMessage until ReceiveReply, and otherwise nil.
 func (s *Sender) GetPendingMessage() []byte { return s.pending }
 
+// IsMessageFull reports whether the remaining transports should record their state for a later message.
+func (s *Sender) IsMessageFull() bool { return s.recordedBytes >= maxMessageBytes }
+
 // BuildMessage returns the changes that the transports have recorded under the table with tableSequence, or nil if the
 // standby needs no message. It always needs one that has the event changedAt. There must be no pending message.
+// isComplete tells that every transport has recorded its state.
 //
 // A message may have keys, and must never be logged or stored.
-func (s *Sender) BuildMessage(tableSequence, changedAt uint64) []byte {
+func (s *Sender) BuildMessage(tableSequence, changedAt uint64, isComplete bool) []byte {
 	m, isGranted := s.next, false
+	if s.recordedBytes = 0; !isComplete {
+		tableSequence = m.tableSequence
+	}
 	for _, t := range s.transports {
 		if isGranted = isGranted || t.sent != nil; !t.change.isEmpty() {
 			t.change.id = t.id

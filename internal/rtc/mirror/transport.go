@@ -79,6 +79,7 @@ func (t *Transport) RecordState(now time.Time, state State) {
 	sent, session := t.sent, state.GetSession()
 	if signaling := state.GetSignaling(); !bytes.Equal(signaling, sent.signaling) {
 		sent.signaling, t.change.signaling = signaling, new(signaling)
+		t.sender.recordedBytes += len(signaling)
 	}
 	if version := state.GetBindingsVersion(); version != sent.bindingsVersion {
 		sent.bindingsVersion, t.change.bindings = version, state.ListBindings()
@@ -163,7 +164,7 @@ func (t *Transport) recordDownlinks(now time.Time, state State) {
 			t.change.positions = append(t.change.positions, streamValue[agedPosition]{ssrc, agedPosition{position, now.Sub(position.SentAt)}})
 		}
 	}
-	t.staleSSRCs = t.staleSSRCs[:0]
+	t.staleSSRCs, t.sender.recordedBytes = t.staleSSRCs[:0], t.sender.recordedBytes+downlinkBytes*len(t.staleSSRCs)
 }
 
 func (c *transportChange) isEmpty() bool {

@@ -85,6 +85,26 @@ func (s *Sender) SkipTo(nextIndex, minSourceIndex uint64) {
 	s.Restart(max(minSourceIndex, s.minSourceIndex))
 }
 
+// Rewind takes the output timestamp of a packet from which on nothing has been sent. A segment that starts there keeps that timestamp.
+func (s *Sender) Rewind(now time.Time, timestamp uint32) { s.timestamp, s.sentAt = timestamp-1, now }
+
+// FollowPosition makes the next segment follow other as well as the output of s. The two must be less than a few minutes apart.
+func (s *Sender) FollowPosition(other Position) {
+	if other.SentAt.IsZero() {
+		return
+	}
+	if int32(other.Timestamp+uint32(countClockTicks(s.stream, s.sentAt.Sub(other.SentAt)))-s.timestamp) > 0 {
+		s.timestamp, s.sentAt = other.Timestamp, other.SentAt
+	}
+	// A picture id has 15 bits.
+	if int16((other.FrameNumbers.PictureID-s.frameNumbers.PictureID)<<1) > 0 {
+		s.frameNumbers.PictureID = other.FrameNumbers.PictureID
+	}
+	if int8(other.FrameNumbers.TL0Index-s.frameNumbers.TL0Index) > 0 {
+		s.frameNumbers.TL0Index = other.FrameNumbers.TL0Index
+	}
+}
+
 // gapRule is how a Receiver treats the gap that a takeover has caused.
 type gapRule uint8
 
