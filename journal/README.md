@@ -119,6 +119,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [A store member with an empty or old disk](decisions/store-rejoin.md). **Partly superseded** by [the restart rule](decisions/store-restart-rule.md)
 - [A store member with a corrupt database](decisions/store-corruption.md)
 - [Secrets and their rotation](decisions/deployment-secrets.md)
+- [Version numbers, and installing outside the checkout](decisions/versions.md)
 
 ### Tests and tools
 

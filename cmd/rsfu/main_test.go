@@ -4,12 +4,16 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 
 	"github.com/alecthomas/kong"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/platform/version"
 )
 
 type failingCommand struct{ err error }
@@ -53,4 +57,16 @@ func TestArgumentThatIsNotUTF8IsRefused(t *testing.T) {
 func TestEmptyValueDoesNotSelectADevelopmentDefault(t *testing.T) {
 	assert.ErrorContains(t, runCommand([]string{"server", "--token-keys", ""}), "--token-keys: value is empty")
 	assert.ErrorContains(t, runCommand([]string{"store", "--members", ""}), "--members: value is empty")
+}
+
+func TestVersionCommandPrintsTheVersion(t *testing.T) {
+	output, err := os.Create(filepath.Join(t.TempDir(), "stdout"))
+	require.NoError(t, err)
+	defer output.Close()
+	defer func(stdout *os.File) { os.Stdout = stdout }(os.Stdout)
+	os.Stdout = output
+	require.NoError(t, runCommand([]string{"version"}))
+	printed, err := os.ReadFile(output.Name())
+	require.NoError(t, err)
+	assert.Equal(t, "rsfu "+version.Get()+"\n", string(printed))
 }
