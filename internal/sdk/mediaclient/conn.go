@@ -92,6 +92,7 @@ type Conn struct {
 	receivedAt, mediaAt time.Time
 	// feedbackAt is when the receivers are polled next, or zero if none needs feedback.
 	feedbackAt, reportAt time.Time
+	requestBudget        requestBudget
 
 	// receivers and senders are keyed by SSRC.
 	receivers      map[uint32]*transport.Inbound

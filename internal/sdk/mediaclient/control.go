@@ -7,7 +7,6 @@ import (
 	"github.com/pion/rtcp"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
-	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
 const (
@@ -103,7 +102,7 @@ func (c *Conn) runTimers(ctx context.Context) controlEffects {
 		effects.retransmitFlight = c.state == Connecting && !c.path.isValidated
 	}
 	c.session.Estimator.ProbeIfDue(now, 0, c.sendMeter.GetBitrate(now))
-	if c.session.HasKeys() && c.session.SendRTCP(c.appendFeedback(c.buildReports(now), now), &c.path) != nil {
+	if c.session.HasKeys() && c.session.SendRTCP(append(c.buildReports(now), c.listRequestsIfDue(now)...), &c.path) != nil {
 		c.state = Failed
 	}
 	effects.timeout = min(c.detectSilence(ctx, now), c.path.checkAt.Sub(now), c.computeDialTime().Sub(now))
@@ -138,31 +137,4 @@ func (c *Conn) buildReports(now time.Time) []rtcp.Packet {
 		}
 	}
 	return packets
-}
-
-// appendFeedback appends the NACKs and keyframe requests that are due.
-func (c *Conn) appendFeedback(packets []rtcp.Packet, now time.Time) []rtcp.Packet {
-	if c.feedbackAt.IsZero() || now.Before(c.feedbackAt) {
-		return packets
-	}
-	c.feedbackAt = time.Time{}
-	for _, inbound := range c.receivers {
-		if inbound.SuspendRequestIfIdle(now); inbound.NeedsFeedback() {
-			packets = c.session.AppendFeedback(packets, now, inbound)
-			c.scheduleFeedback(now, inbound)
-		}
-	}
-	return packets
-}
-
-// scheduleFeedback follows AppendFeedback for inbound, and reports whether it has advanced feedbackAt.
-func (c *Conn) scheduleFeedback(now time.Time, inbound *transport.Inbound) (isAdvanced bool) {
-	if !inbound.NeedsFeedback() {
-		return false
-	}
-	next := inbound.FindNextFeedbackTime(now)
-	if isAdvanced = c.feedbackAt.IsZero() || next.Before(c.feedbackAt); isAdvanced {
-		c.feedbackAt = next
-	}
-	return isAdvanced
 }
