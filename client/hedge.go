@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// minCopyingLimit is the Session.SendLimit below which the uplink has no capacity for copies, in bits per second.
+	// minCopyingLimit is the limit of the uplink below which it has no capacity for copies, in bits per second.
 	minCopyingLimit = 200_000
 	// mergedTransportID stands for all links in the splicer of a track whose packets have identities. No transport has it.
 	mergedTransportID = 1<<64 - 1
@@ -53,7 +53,7 @@ func (r *route) writeAudio(layer *localLayer, packet *rtp.Packet) error {
 		return err
 	}
 	a.nextNumber++
-	if carrier := layer.transport.Load(); carrier == r.active && len(r.standbys) > 0 && r.sendsCopies && carrier.GetSendLimit() >= minCopyingLimit {
+	if carrier := layer.transport.Load(); carrier == r.active && len(r.standbys) > 0 && r.sendsCopies && carrier.GetPathLimit() >= minCopyingLimit {
 		for _, standby := range r.standbys {
 			_, _ = standby.WriteIdentifiedRTP(layer.name, &original, id.ToCopy()) // It may still be negotiating.
 		}

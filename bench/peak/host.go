@@ -164,6 +164,9 @@ func (h *host) runGenerators(ctx context.Context) error {
 	}
 	for _, generator := range generators {
 		<-generator.exited
+		if time.Now().Before(h.start) {
+			err = fmt.Errorf("a generator ended before the measured phase; see %s", generator.logPath)
+		}
 	}
-	return nil
+	return err
 }

@@ -107,6 +107,19 @@ func (r hostResult) sumIncrease(from, to float64, readCounter func(usage) float6
 	return increase
 }
 
+// computeMeanGauge returns the mean of the samples from second `from` to second `to` in which a node has answered.
+func computeMeanGauge(results []hostResult, from, to float64, readGauge func(usage) float64) float64 {
+	var sum, sampleCount float64
+	for _, result := range results {
+		for _, sample := range result.samples {
+			if sample.Seconds >= from && sample.Seconds < to && len(sample.Metrics) > 0 {
+				sum, sampleCount = sum+readGauge(sample), sampleCount+1
+			}
+		}
+	}
+	return sum / max(sampleCount, 1)
+}
+
 // sumSeries returns a function that adds up the series whose names start with prefix.
 func sumSeries(prefix string) func(usage) float64 {
 	return func(sample usage) (sum float64) {

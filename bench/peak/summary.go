@@ -73,7 +73,7 @@ func writeCPUShares(table io.Writer, results []hostResult) {
 }
 
 func writeTimeline(table io.Writer, results []hostResult) {
-	fmt.Fprintln(table, "\nsecond\tsent Mpackets/s\tof those resent\tnode cores p50; p90; max\tnode kpackets/s p50; p90; max\tstore MB/s p50\tpeer MB/s\tvideo pauses\taudio pauses\tsuspicions\tmoves")
+	fmt.Fprintln(table, "\nsecond\tsent Mpackets/s\tof those resent\tdropped by interfaces\tnode cores p50; p90; max\tnode kpackets/s p50; p90; max\tstore MB/s p50\tpeer MB/s\tmean reduction\tvideo pauses\taudio pauses\tsuspicions\tmoves")
 	nodes, stores, step := filterByRole(results, nodeRole), filterByRole(results, storeRole), timelineStep.Seconds()
 	for from := generatorsAt.Seconds(); from < endAt.Seconds(); from += step {
 		listRates := func(hosts []hostResult, unit float64, readCounter func(usage) float64) []float64 {
@@ -89,13 +89,15 @@ func writeTimeline(table io.Writer, results []hostResult) {
 				countByReason[m.reason]++
 			}
 		}
-		fmt.Fprintf(table, "%v\t%.2f\t%.2f\t%s\t%s\t%s\t%.1f\t%.0f\t%.0f\t%.0f\t%s\n", from,
+		fmt.Fprintf(table, "%v\t%.2f\t%.2f\t%.2f\t%s\t%s\t%s\t%.1f\t%.0f%%\t%.0f\t%.0f\t%.0f\t%s\n", from,
 			sumValues(listRates(nodes, 1e6, sumSeries("media_sent_packets_total"))),
 			sumValues(listRates(nodes, 1e6, sumSeries("media_retransmissions_total"))),
+			sumValues(listRates(nodes, 1e6, func(u usage) float64 { return float64(u.NetworkDrops) })),
 			formatQuantiles(listRates(nodes, 1, func(u usage) float64 { return u.ServerCPUSeconds }), "%.1f", 0.5, 0.9, 1),
 			formatQuantiles(listRates(nodes, 1e3, func(u usage) float64 { return float64(u.NetworkPackets) }), "%.0f", 0.5, 0.9, 1),
 			formatQuantiles(listRates(stores, 1e6, func(u usage) float64 { return float64(u.NetworkBytes) }), "%.1f", 0.5),
 			sumValues(listRates(nodes, 1e6, sumSeries("peer_sent_bytes_total"))),
+			computeMeanGauge(nodes, from, from+step, sumSeries("media_video_reduction_percent")),
 			step*sumValues(listRates(nodes, 1, sumSeries("media_video_pauses_total"))),
 			step*sumValues(listRates(nodes, 1, sumSeries("media_audio_pauses_total"))),
 			step*sumValues(listRates(nodes, 1, sumSeries("node_suspicions_total"))),

@@ -37,6 +37,9 @@ type usage struct {
 	// The network counters are those of the busiest interface other than loopback, in both directions.
 	NetworkBytes   uint64 `json:"network_bytes"`
 	NetworkPackets uint64 `json:"network_packets"`
+	// NetworkDrops are the packets that this interface has dropped, and SocketDrops the datagrams that full UDP sockets have.
+	NetworkDrops uint64  `json:"network_drops"`
+	SocketDrops  float64 `json:"socket_drops"`
 	// The server is the host's node or member. Its counters restart with it.
 	ServerCPUSeconds    float64 `json:"server_cpu_seconds"`
 	ServerResidentBytes int     `json:"server_resident_bytes"`
@@ -65,6 +68,12 @@ func (h *host) readUsage(ctx context.Context, proc procfs.FS, server *process) (
 	for name, counters := range interfaces {
 		if packetCount := counters.RxPackets + counters.TxPackets; name != "lo" && packetCount > sample.NetworkPackets {
 			sample.NetworkBytes, sample.NetworkPackets = counters.RxBytes+counters.TxBytes, packetCount
+			sample.NetworkDrops = counters.RxDropped + counters.TxDropped
+		}
+	}
+	if self, err := proc.Self(); err == nil {
+		if counters, _ := self.Snmp(); counters.Udp.RcvbufErrors != nil {
+			sample.SocketDrops = *counters.Udp.RcvbufErrors
 		}
 	}
 	// A killed server has neither a process nor metrics.

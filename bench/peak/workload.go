@@ -92,6 +92,7 @@ var roomTypes = []struct {
 type workload struct {
 	RoomScale         float64 `default:"1" help:"Factor for each node's 100 rooms."`
 	MessagesPerMinute float64 `default:"1" help:"Durable messages of each person."`
+	FixedBitrate      bool    `help:"Make the cameras ignore the bitrate limit that a node announces. A browser follows it."`
 	KeepChanges       bool    `help:"Do not undo the random changes. They open muted microphones, which adds half to the load until the zone is lost."`
 }
 
@@ -104,12 +105,16 @@ func (w workload) buildScenario(l layout, nodeIndex int) ([]byte, error) {
 			if count == 0 {
 				continue
 			}
+			media := object{"video": object{"kbps": room.videoKbps, "fps": room.frameRate}}
+			if !w.FixedBitrate {
+				media["adaptive"] = true
+			}
 			group := object{
 				"name": fmt.Sprintf("%s-%d", link.name, room.size), "count": count, "size": room.size, "node": nodeIndex,
 				"join_over": joinDuration.String(), "network": link.network,
 				"publish": object{"audio": 1, "video": room.cameraShare}, "muted_audio": room.mutedShare,
 				"changes_per_minute": 1, "change_skew": 0.5, "messages": object{"durable_per_minute": w.MessagesPerMinute},
-				"media": object{"video": object{"kbps": room.videoKbps, "fps": room.frameRate}},
+				"media": media,
 			}
 			if !w.KeepChanges {
 				group["undo_changes_after"] = "3s"

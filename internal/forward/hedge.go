@@ -20,7 +20,8 @@ func (r *Room) HedgeAudio(silence time.Duration) {
 }
 
 func (r *router) hedgeAudio(silence time.Duration) {
-	if silence == 0 {
+	// A node that sheds its own rooms' media has no capacity for a false alarm. An activation replays the copies.
+	if silence == 0 || r.shedding.directive.IsActive && !r.isActivated() {
 		r.hedgeWindow.Close(r.now)
 		return
 	}

@@ -110,6 +110,10 @@ func (p *peer) allocateVideo(streams *subscriberStreams, linkLimit, nodeLimit, a
 	for index := range streams.video {
 		stream := &streams.video[index]
 		d := p.downlinks[stream.SSRC]
+		if r.shedding.directive.VideoReduction > 0 {
+			savedBitrate := stream.HalveFrameRate()
+			r.shedding.reducedBitrate, fullBitrate = r.shedding.reducedBitrate+savedBitrate, fullBitrate-savedBitrate
+		}
 		if len(stream.Layers) > 0 {
 			d.setLevel(stream.Level, stream.Demand)
 		}

@@ -54,6 +54,7 @@ type peer struct {
 	reportedLimit  float64
 	pauseBackoff   layers.PauseBackoff
 	shedding       peerShedding
+	cameraLimit    cameraLimit
 	// hasUnhiddenVideo lasts from a change of the preferences until the next allocation.
 	hasUnhiddenVideo         bool
 	speech                   layers.SpeechDetector
@@ -208,6 +209,7 @@ func (p *peer) runTimers() {
 		p.reportFeedback()
 		p.detectTCPCongestion()
 		p.router.shedding.addSubscriber(p.allocateBandwidth())
+		p.router.shedding.reducedBitrate += p.updateCameraLimit()
 		p.reportLimit()
 	}
 	if p.pacer != nil {

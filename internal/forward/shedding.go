@@ -26,6 +26,8 @@ type shedding struct {
 	reportedAt time.Time
 	packetsOut uint64
 	paddedAt   time.Time
+	// reducedBitrate is what the subscribers lack because of the Directive.VideoReduction. The peers add to it as to report.
+	reducedBitrate float64
 }
 
 // peerShedding is a subscriber's part.
@@ -51,7 +53,7 @@ func (s *shedding) isExpired(delay time.Duration) bool {
 // beginReport precedes the peers' maintenance.
 func (r *router) beginReport() {
 	s := &r.shedding
-	s.directive, s.report = r.engine.overload.getDirective(), overload.RoomReport{}
+	s.directive, s.report, s.reducedBitrate = r.engine.overload.getDirective(), overload.RoomReport{}, 0
 	s.backlog.DiscardBefore(s.directive.ReducedAt)
 }
 
@@ -59,7 +61,7 @@ func (r *router) beginReport() {
 func (p *peer) reportFeedback() {
 	s, estimator := &p.router.shedding, &p.session.Estimator
 	s.report.Feedback = s.report.Feedback.Add(overload.Feedback(estimator.TakeDelivery(p.router.now)))
-	p.shedding.repairs.AddPackets(p.shedding.sentCount)
+	p.shedding.repairs.AddPackets(&s.directive, p.shedding.sentCount)
 	p.shedding.sentCount = 0
 	if estimator.IgnoresCongestion = s.directive.IsLossShared; !s.directive.RevokesLimitsSince.IsZero() {
 		estimator.RevokeLimit(s.directive.RevokesLimitsSince)
@@ -80,9 +82,12 @@ func (r *router) finishReport() {
 	s, packetsOut := &r.shedding, r.room.usage.packetsOut.Load()
 	seconds := r.now.Sub(s.reportedAt).Seconds()
 	s.report.PacketRate = float64(packetsOut-s.packetsOut) / max(seconds, maintenanceInterval.Seconds())
+	packetRate := s.reducedBitrate / videoPacketBits
 	if demand, allocation := s.report.Demand, s.report.Allocation; s.directive.IsActive {
-		packetRate := (demand.Audio-allocation.Audio)/audioPacketBits + (demand.Video-allocation.Video)/videoPacketBits
-		shedCount := uint64(max(packetRate, 0) * min(seconds, 1))
+		packetRate += (demand.Audio-allocation.Audio)/audioPacketBits + (demand.Video-allocation.Video)/videoPacketBits
+	}
+	if packetRate > 0 {
+		shedCount := uint64(packetRate * min(seconds, 1))
 		r.room.usage.shedPackets.Add(shedCount)
 		r.engine.usage.shedPackets.Add(shedCount)
 	}
@@ -92,7 +97,12 @@ func (r *router) finishReport() {
 
 func (r *router) sendReport() {
 	s := &r.shedding
-	s.report.IsLate, s.report.Backlog = s.backlog.IsLate(), s.backlog.GetBacklog()
+	// No later report would correct that of a room without transports.
+	if len(r.peers) > 0 {
+		s.report.IsLate, s.report.Backlog = s.backlog.IsLate(), s.backlog.GetBacklog()
+	} else {
+		s.report = overload.RoomReport{}
+	}
 	r.engine.overload.reportRoom(r.now, s.roomID, s.report)
 	s.report.Feedback = overload.Feedback{}
 }

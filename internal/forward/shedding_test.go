@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/overload"
@@ -210,4 +211,31 @@ func TestOverflowingLinkGetsNoRepairOfVideo(t *testing.T) {
 		d.retransmitPacket(0, false)
 		require.EqualValues(t, expectedCount, room.engine.Stats().Retransmissions)
 	}
+}
+
+func TestClosedRoomsLastLateBatchDoesNotKeepTheNodeOverloaded(t *testing.T) {
+	room := newOverloadedRoom(t, 4, 2)
+	room.runWithDelay(2*time.Second, 500*time.Millisecond)
+	require.Equal(t, overload.CPU, room.engine.GetOverload().Cause)
+	room.router.applyTable(table.Table{})
+	room.usage.packetsOut.Add(100)
+	room.router.runMaintenance()
+	room.engine.updateOverload(room.now.Add(overload.UpdateInterval))
+	require.Equal(t, overload.None, room.engine.GetOverload().Cause)
+}
+
+func TestOverloadedNodeLimitsACameraBeforeItPausesAny(t *testing.T) {
+	room := newOverloadedRoom(t, 3, 0)
+	publisher := room.router.peers[peerKey{transportID: 1}]
+	getAnnouncedBitrate := func() float64 {
+		return float64(publisher.appendBitrateLimit(nil)[0].(*rtcp.ReceiverEstimatedMaximumBitrate).Bitrate)
+	}
+	room.payload[1], room.timestamp = 1, 3000 // The following frames are no keyframes.
+	room.runWithDelay(3*time.Second, 0)
+	configuredBitrate := getAnnouncedBitrate()
+	room.runWithDelay(800*time.Millisecond, 150*time.Millisecond)
+	require.InDelta(t, 100_000, getAnnouncedBitrate(), 0, "40% of this camera is below the lowest limit")
+	room.runWithDelay(5*time.Second, 0)
+	require.InDelta(t, configuredBitrate, getAnnouncedBitrate(), 0)
+	require.Zero(t, room.engine.Stats().VideoPauses)
 }

@@ -7,7 +7,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
-// Stats holds an Engine's counters. All but Transports are totals since Start.
+// Stats holds an Engine's counters. All but Transports and VideoReduction are totals since Start.
 type Stats struct {
 	// Transports is the number of transports in the current tables.
 	Transports uint64 `json:"transports"`
@@ -28,6 +28,8 @@ type Stats struct {
 	VideoPauses uint64 `json:"video_pauses"`
 	// AudioPauses counts the audio streams paused for the same reasons.
 	AudioPauses uint64 `json:"audio_pauses"`
+	// VideoReduction is the fraction of its bitrate that each camera gives up now, because the node is overloaded.
+	VideoReduction float64 `json:"video_reduction"`
 	// LayerSwitches counts the moves of a subscriber to another spatial layer.
 	LayerSwitches uint64 `json:"layer_switches"`
 	// Panics counts the internal errors that each ended one transport or dropped one datagram.
@@ -126,6 +128,7 @@ func (e *Engine) Stats() Stats {
 		*field = uint64(e.counters[i].Load())
 	}
 	stats.Drops.TCPBacklog, stats.Relay = e.tcpGroup.DropCount.Load(), e.relay.flows.Stats()
+	stats.VideoReduction = e.overload.getDirective().VideoReduction
 	return stats
 }
 

@@ -118,3 +118,9 @@ The nodes wait for their links, not for CPU time: the steady load is 60 to 75% o
 1. A node cannot yet tell a full link from a slow or stalling host for long. It flaps between the causes `link` and `cpu`, and each flap pauses video and can start moves.
 2. Packets that are not first copies of media were 8% of the output before any fault in run 3, 5% in run 4 and 2.6% in run 2: retransmissions and hedged audio. A nearly idle node also has 3,000 more packets a second than in run 2, probably for its 16 partners.
 3. The overload model showed none of this, because its nodes shed exactly and its full links lose no client packets.
+
+## Short runs on 12 nodes: what fills a link
+
+**Question.** Run 4's metrics show two things that no local run has. A healthy node pauses nearly all of its 1,700 videos for a loss of a few seconds. And under loss, the packets that it *receives* rise by a third.
+What are those packets, do c543c8a and b0db9171 differ on one set of hosts, and does a lower camera bitrate avoid the pauses? Each of these concerns one node and its link, so 12 nodes and 27 machines are enough.
+The runs are shortened: joins over 20 s, a crash at 12 s, a pause at 27 s, and the zone from 42 to 57 s.

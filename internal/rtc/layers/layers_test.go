@@ -162,3 +162,20 @@ func TestStreamWithAPeakPlaysOnlyWhileEightyPercentOfItFits(t *testing.T) {
 		require.Equal(t, isPaused, streams[0].IsPaused, "limit %.0f", limit)
 	}
 }
+
+func TestHalvedFrameRateKeepsTheSpatialLayer(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		bitrates      [FullFrameRate + 1]float64
+		isScreen      bool
+		expectedLevel Level
+	}{
+		"temporal layers": {[...]float64{400, 600, 1000}, false, Level{1, FullFrameRate - 1}},
+		"none":            {[...]float64{1000, 1000, 1000}, false, Level{1, FullFrameRate}},
+		"a screen":        {[...]float64{400, 600, 1000}, true, Level{1, FullFrameRate}},
+	} {
+		stream := Stream{Layers: []Layer{{}, {Bitrates: testCase.bitrates}}, IsScreen: testCase.isScreen, Level: Level{1, FullFrameRate}, Bitrate: 1000}
+		savedBitrate := stream.HalveFrameRate()
+		require.Equal(t, testCase.expectedLevel, stream.Level, name)
+		require.InDelta(t, 1000-testCase.bitrates[stream.Level.Temporal], savedBitrate, 0, name)
+	}
+}

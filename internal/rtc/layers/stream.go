@@ -126,6 +126,17 @@ func (s *Stream) getBitrate(level Level) float64 {
 	return layer.Bitrates[level.Temporal]
 }
 
+// HalveFrameRate follows Allocate, and returns the bitrate that it saves. It changes only a camera with temporal layers.
+func (s *Stream) HalveFrameRate() (savedBitrate float64) {
+	if s.IsPaused || s.IsScreen || len(s.Layers) == 0 || s.Level.Temporal < FullFrameRate {
+		return 0
+	}
+	fullBitrate := s.Bitrate
+	s.Level = s.skipEqualLevels(Level{s.Level.Spatial, FullFrameRate - 1})
+	s.Bitrate = s.getBitrate(s.Level)
+	return fullBitrate - s.Bitrate
+}
+
 // getBurstReserve returns the bitrate that a playing stream needs for its bursts, beyond Bitrate.
 func (s *Stream) getBurstReserve() float64 {
 	if s.IsPaused || len(s.Layers) == 0 {

@@ -52,6 +52,8 @@ type Controller struct {
 	rooms                   demands
 	cpu                     cpuGovernor
 	link                    linkGovernor
+	reduction               reductionGovernor
+	fullLink                fullLinkMeter
 	repairs                 repairGovernor
 	sample                  NodeSample
 	updatedAt, firstLimitAt time.Time
@@ -92,6 +94,9 @@ func (c *Controller) GetStatus() Status {
 		status.Cause = Link
 	case c.cpu.limit.IsActive:
 		status.Cause = CPU
+	case c.fullLink.isConfirmed():
+		carried := c.link.detector.proven.getRate()
+		status.Cause, status.LinkPacketRate, status.LinkBitrate = Link, carried.packets, carried.bits
 	default:
 		status.IsLinkSuspected = isLinkLimited
 	}
@@ -110,13 +115,17 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	load.elapsed, load.spareShare = elapsed, min(float64(sample.SpareTime-previous.SpareTime)/float64(elapsed), 1)
 	c.cpu.update(now, load, c.rooms, allocation)
 	retransmissionRate := float64(sample.RetransmittedPackets-previous.RetransmittedPackets) / elapsed.Seconds()
-	repairRate := retransmissionRate + float64(sample.HedgedPackets-previous.HedgedPackets)/elapsed.Seconds()
-	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive)
+	hedgedRate := float64(sample.HedgedPackets-previous.HedgedPackets) / elapsed.Seconds()
+	repairRate := retransmissionRate + hedgedRate
+	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive, c.reduction.isExhausted(now))
+	c.reduction.update(now, max(c.cpu.getPressure(), c.link.getPressure(now), predictTakeoverPressure(sent.packets, hedgedRate)))
+	c.fullLink.update(now, c.link.detector.hasLastingEvidence(now), c.reduction.getReduction())
 
 	limit, isLossShared := c.cpu.limit.intersect(c.link.limit), c.link.isLossShared(now)
-	isOverflowing, mayReduceForLink := c.link.isOverflowing(now), c.link.detector.hasEvidence() || c.link.detector.hasOutputRisen()
+	isOverflowing, mayReduceForLink := c.link.isOverflowing(now), c.link.detector.hasEvidence()
 	c.directive = Directive{
 		Limit:                limit,
+		VideoReduction:       c.reduction.getReduction(),
 		NeedsDemand:          limit.IsActive || load.lateShare >= minLateShare || isLossShared || mayReduceForLink,
 		ReducedAt:            c.cpu.reducedAt,
 		DropsExpiredPackets:  c.cpu.isWithoutVideo(),

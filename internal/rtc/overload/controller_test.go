@@ -216,9 +216,9 @@ func TestRationedSubscriberGetsAudioRepairsFirst(t *testing.T) {
 	}
 	rationed := Directive{RationsRepairs: true}
 	require.Zero(t, countRepairs(Directive{SuspendsVideoRepairs: true}, true))
-	require.Equal(t, maxRepairBurst/2, countRepairs(rationed, true))
-	require.Equal(t, maxRepairBurst/2, countRepairs(rationed, false))
-	ration.AddPackets(100)
+	require.Equal(t, 20, countRepairs(rationed, true))
+	require.Equal(t, 20, countRepairs(rationed, false))
+	ration.AddPackets(&rationed, 100)
 	require.Zero(t, countRepairs(rationed, true))
 	require.Equal(t, 9, countRepairs(rationed, false))
 	require.Equal(t, 100, countRepairs(Directive{}, true))
@@ -282,12 +282,14 @@ func TestLinkThatIsSlowForSecondsIsNotReportedAsFull(t *testing.T) {
 	assert.Zero(t, total.overloadTime)
 }
 
-func TestRiseOfTheOutputIsShedAtOnceButNotBelowTheProvenRate(t *testing.T) {
+func TestRiseOfTheOutputIsReducedAtOnceAndThenShedButNotBelowTheProvenRate(t *testing.T) {
 	t.Parallel()
 	node, fullOutput := startSchool()
 	node.linkCapacity.packets = 0.7 * fullOutput.packets // The takeover also slows the hosts.
 	node.addSchool()
-	node.runFor(800 * time.Millisecond)
+	node.runFor(600 * time.Millisecond)
+	require.InDelta(t, videoReductions[lastStep], node.directive.VideoReduction, 0)
+	node.runFor(800 * time.Millisecond) // These cameras ignore the reduction.
 	require.True(t, node.directive.IsActive)
 	node.linkCapacity.packets = 1.5 * fullOutput.packets
 	require.Greater(t, node.output.packets, 0.8*fullOutput.packets)

@@ -18,6 +18,10 @@ const (
 	minServiceRatio     = 0.6
 	// minAudioSheddingDelay is the delay that harms a conversation more than the loss of its quietest microphones.
 	minAudioSheddingDelay = 200 * time.Millisecond
+	// A limit starts once the backlog has lasted backlogTrialTime, which outlasts a host's slow moment and shows the effect of the
+	// reduction of the cameras. A backlog of maxTrialDelay cannot wait for that.
+	backlogTrialTime = 700 * time.Millisecond
+	maxTrialDelay    = 200 * time.Millisecond
 	// The budget starts to grow firstHoldTime after a reduction, or repeatedHoldTime if another overload has ended within
 	// recurrenceWindow before it.
 	firstHoldTime    = 500 * time.Millisecond
@@ -40,6 +44,8 @@ type cpuGovernor struct {
 	// The budget last grew at grownAt, and may grow again at growsAt.
 	reducedAt, grownAt, growsAt time.Time
 	spareShare                  float64
+	// backlogSince is zero unless the last sample had a backlog.
+	backlogSince time.Time
 }
 
 // cpuSample describes the time since the previous sample.
@@ -53,8 +59,13 @@ type cpuSample struct {
 
 func (g *cpuGovernor) update(now time.Time, sample cpuSample, rooms demands, allocation Traffic) {
 	g.spareShare += spareShareWeight * (sample.spareShare - g.spareShare)
+	if sample.backlogShare < minLateShare {
+		g.backlogSince = time.Time{}
+	} else if g.backlogSince.IsZero() {
+		g.backlogSince = now
+	}
 	switch {
-	case sample.backlogShare >= minLateShare && (!g.isWithoutVideo() || sample.backlogDelay >= minAudioSheddingDelay):
+	case g.needsReduction(now, sample.backlogDelay):
 		cost := allocation.computeCost(packetAudioWeight)
 		if g.limit.IsActive {
 			cost = min(cost, g.cost)
@@ -74,6 +85,28 @@ func (g *cpuGovernor) update(now time.Time, sample cpuSample, rooms demands, all
 		g.growCost(sample, rooms)
 	}
 	g.updateLimit(rooms, packetAudioWeight)
+}
+
+func (g *cpuGovernor) needsReduction(now time.Time, backlogDelay time.Duration) bool {
+	switch {
+	case g.backlogSince.IsZero():
+		return false
+	case !g.limit.IsActive:
+		return now.Sub(g.backlogSince) >= backlogTrialTime || backlogDelay >= maxTrialDelay
+	default:
+		return !g.isWithoutVideo() || backlogDelay >= minAudioSheddingDelay
+	}
+}
+
+func (g *cpuGovernor) getPressure() pressure {
+	switch {
+	case g.limit.IsActive:
+		return limitPressure
+	case !g.backlogSince.IsZero():
+		return heavyPressure
+	default:
+		return noPressure
+	}
 }
 
 func (g *cpuGovernor) growCost(sample cpuSample, rooms demands) {

@@ -4,9 +4,10 @@ import "time"
 
 const (
 	// A link that has just carried the same output may only be slow for a moment, so it must lose packets in trialWindowCount
-	// consecutive windows. If the output has risen, or a reduction has not ended the loss, quickWindowCount suffice. A rise with
-	// minOverflowLoss needs only one.
+	// consecutive windows. If the output has risen, riseWindowCount suffice, which outlast the burst of a takeover. If a
+	// reduction has not ended the loss, quickWindowCount do.
 	trialWindowCount = 6
+	riseWindowCount  = 4
 	quickWindowCount = 2
 	// From minOverflowLoss on, repairs are suspended.
 	minOverflowLoss = 0.1
@@ -70,20 +71,21 @@ func (d *linkDetector) tolerateLoss(until time.Time, loss float64) {
 }
 
 // getRequiredWindowCount takes as followsReduction that no window has been without excessive loss since the last reduction.
-func (d *linkDetector) getRequiredWindowCount(shared sharedFeedback, isLinkFull, followsReduction bool) int {
-	switch hasRisen := d.hasOutputRisen(); {
-	case hasRisen && shared.loss >= minOverflowLoss && !isLinkFull:
-		return 1
-	case hasRisen || followsReduction:
+func (d *linkDetector) getRequiredWindowCount(followsReduction bool) int {
+	switch {
+	case followsReduction:
 		return quickWindowCount
+	case d.hasOutputRisen():
+		return riseWindowCount
 	default:
 		return trialWindowCount
 	}
 }
 
 // addWindow returns the fraction of the output that has not arrived if shared completes the evidence of a full link, or else 0.
-func (d *linkDetector) addWindow(now time.Time, shared sharedFeedback, isExcessive bool, requiredCount int) (excess float64) {
-	if excess = d.queue.addWindow(now, shared.queueDelay); excess > 0 {
+// The evidence stays incomplete unless mayComplete.
+func (d *linkDetector) addWindow(now time.Time, shared sharedFeedback, isExcessive bool, requiredCount int, mayComplete bool) (excess float64) {
+	if excess = d.queue.addWindow(now, shared.queueDelay); excess > 0 && mayComplete {
 		d.discardEvidence()
 		return max(excess, shared.loss)
 	}
@@ -95,14 +97,15 @@ func (d *linkDetector) addWindow(now time.Time, shared sharedFeedback, isExcessi
 		}
 		return 0
 	}
+	previousLoss := d.lastLoss
 	if d.lastLossAt, d.lastLoss, d.lossyWindowCount = now, shared.loss, d.lossyWindowCount+1; d.lossyWindowCount == 1 {
 		d.firstLossAt = now
 	}
-	if d.lossyWindowCount < requiredCount {
+	if d.lossyWindowCount < requiredCount || !mayComplete {
 		return 0
 	}
 	d.discardEvidence()
-	return shared.loss
+	return min(shared.loss, previousLoss) // A stall may have added to either.
 }
 
 func (d *linkDetector) discardEvidence() { d.queue, d.lossyWindowCount = sharedQueue{}, 0 }
@@ -113,6 +116,11 @@ func (d *linkDetector) hasEvidence() bool { return d.lossyWindowCount > 0 || d.q
 // isSuspicious is hasEvidence, except for a queue that has lasted without proving a full link.
 func (d *linkDetector) isSuspicious(now time.Time) bool {
 	return d.queue.isOnTrial(now) || now.Sub(d.lastLossAt) < suspicionTime
+}
+
+// hasLastingEvidence reports whether more than a single stall explains the evidence.
+func (d *linkDetector) hasLastingEvidence(now time.Time) bool {
+	return d.isSuspicious(now) && (d.lossyWindowCount >= quickWindowCount || d.hasOutputRisen() || d.queue.exists() && now.Sub(d.queue.startedAt) >= minLossWindow)
 }
 
 func (d *linkDetector) hasHeavyLoss(now time.Time) bool {

@@ -33,6 +33,8 @@ type Limit struct {
 // Directive is what a Controller tells the rooms.
 type Directive struct {
 	Limit
+	// VideoReduction is the fraction of its bitrate that each camera gives up. It pauses nothing.
+	VideoReduction float64
 	// NeedsDemand asks the rooms to measure RoomReport.Demand and RoomReport.Allocation.
 	NeedsDemand bool
 	// ReducedAt is the time of the last reduction for a lack of CPU time.

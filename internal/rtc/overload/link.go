@@ -49,13 +49,13 @@ type linkGovernor struct {
 	probe       linkProbe
 }
 
-// update takes the directive under which the rooms have reported their demands and allocation.
-func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, directive Directive) {
+// update takes the directive under which the rooms have reported their demands and allocation. It starts a limit only if mayShed.
+func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, directive Directive, mayShed bool) {
 	g.bits.audioWeight, g.packets.audioWeight = 1, packetAudioWeight
 	if g.detector.addSample(sample); g.isSettling(now) {
 		g.detector.window.restart(now)
 	} else if shared, isComplete := g.detector.takeWindow(now); isComplete {
-		if excess := g.addWindow(now, shared, directive.NeedsDemand); excess > 0 {
+		if excess := g.addWindow(now, shared, mayShed || g.limit.IsActive); excess > 0 {
 			g.handleCongestion(now, excess, rooms, allocation)
 		}
 	}
@@ -87,6 +87,19 @@ func (g *linkGovernor) isOverflowing(now time.Time) bool {
 	return g.limit.IsActive && now.Sub(g.reducedAt) < drainTime || g.detector.hasHeavyLoss(now)
 }
 
+func (g *linkGovernor) getPressure(now time.Time) pressure {
+	switch {
+	case g.limit.IsActive:
+		return limitPressure
+	case !g.detector.hasLastingEvidence(now):
+		return noPressure
+	case g.detector.hasHeavyLoss(now):
+		return heavyPressure
+	default:
+		return mildPressure
+	}
+}
+
 func (g *linkGovernor) isLossShared(now time.Time) bool {
 	awaitsEffect := g.futileCount > 0 && now.Sub(g.reducedAt) < settleTime+maxLossWindow
 	return g.isSettling(now) || awaitsEffect || g.detector.isSuspicious(now) || g.probe.isInEffect(now)
@@ -100,17 +113,14 @@ func (g *linkGovernor) getRevocationStart(now time.Time) time.Time {
 	return g.detector.getEvidenceStart(now)
 }
 
-// addWindow returns the result of linkDetector.addWindow. A reduction needs the rooms' demands, which hasDemands tells.
-func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback, hasDemands bool) (excess float64) {
+// addWindow returns the result of linkDetector.addWindow.
+func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback, mayShed bool) (excess float64) {
 	isExcessive := g.detector.isExcessive(now, shared, g.limit.IsActive)
 	if g.probe.addWindow(now, shared.queueDelay, isExcessive) {
 		return 0
 	}
-	requiredCount := g.detector.getRequiredWindowCount(shared, g.limit.IsActive, g.futileCount > 0)
-	if !hasDemands {
-		requiredCount = max(requiredCount, quickWindowCount)
-	}
-	if excess = g.detector.addWindow(now, shared, isExcessive, requiredCount); excess == 0 && !isExcessive {
+	requiredCount := g.detector.getRequiredWindowCount(g.futileCount > 0)
+	if excess = g.detector.addWindow(now, shared, isExcessive, requiredCount, mayShed); excess == 0 && !isExcessive {
 		g.futileCount = 0
 	}
 	return excess

@@ -36,6 +36,9 @@ type modelNode struct {
 	linkCapacity  rate
 	maxQueueDelay time.Duration
 	randomLoss    float64
+	// followsReduction makes the cameras apply the Directive.VideoReduction, one report later.
+	followsReduction bool
+	videoReduction   float64
 
 	backlog BacklogMeter
 	// The running batch has the packets that arrived from batchFrom until batchUntil. It takes at most maxBatchDuration, unless that is 0.
@@ -62,6 +65,8 @@ type modelCounts struct {
 	// overloadTime is the time for which the Status had a Cause or a capacity.
 	overloadTime time.Duration
 	shedTime     time.Duration
+	// reducedTime is the time with a Directive.VideoReduction.
+	reducedTime time.Duration
 }
 
 func (c modelCounts) getLoss() float64 { return c.lossSum / c.stepCount }
@@ -77,6 +82,8 @@ type modelSubscriber struct {
 	audio      []layers.AudioStream
 	video      []layers.Stream
 	allocation Traffic
+	// videoBitrate is that of each camera without a reduction.
+	videoBitrate float64
 	// pauseCounts is indexed by SSRC.
 	pauseCounts []int
 }
@@ -93,7 +100,7 @@ func (n *modelNode) addRooms(roomCount, size, audioCount, videoCount int, videoB
 	for range roomCount {
 		room := &modelRoom{}
 		for range size {
-			s := &modelSubscriber{id: n.random.Uint64(), pauseCounts: make([]int, audioCount+videoCount)}
+			s := &modelSubscriber{id: n.random.Uint64(), videoBitrate: videoBitrate, pauseCounts: make([]int, audioCount+videoCount)}
 			for ssrc := range audioCount {
 				s.audio = append(s.audio, layers.AudioStream{SSRC: uint32(ssrc), Bitrate: audioBitrate})
 			}
@@ -126,7 +133,10 @@ func computeRate(traffic Traffic) rate {
 	return rate{traffic.Audio/audioBitrate*audioPacketRate + traffic.Video/videoPacketBits, traffic.Audio + traffic.Video}
 }
 
-func (s *modelSubscriber) allocate(limit Limit) Demand {
+func (s *modelSubscriber) allocate(limit Limit, videoReduction float64) Demand {
+	for index := range s.video {
+		s.video[index].Bitrate = (1 - videoReduction) * s.videoBitrate
+	}
 	demand := Demand{Traffic{Audio: audioBitrate * float64(len(s.audio))}, 1, len(s.audio)}
 	bitrate, wasPaused := limit.GetSubscriberBitrate(s.id, s.allocation.computeCost(1)), s.listPaused()
 	s.allocation = Traffic{Audio: layers.SelectAudio(bitrate, limit.AudioCount, s.audio)}
@@ -176,6 +186,9 @@ func countPauses(rooms []*modelRoom) (audioCount, videoCount, maxCount int) {
 }
 
 func (n *modelNode) reportRooms() {
+	if n.followsReduction {
+		n.videoReduction = n.directive.VideoReduction
+	}
 	n.directive, n.output, n.reportedAt = n.controller.GetDirective(), rate{}, n.now
 	n.backlog.DiscardBefore(n.directive.ReducedAt)
 	reportedCount := max(len(n.transits)-int(modelFeedbackDelay/modelStep), 0)
@@ -187,7 +200,7 @@ func (n *modelNode) reportRooms() {
 	for id, room := range n.rooms {
 		report := RoomReport{IsLate: n.backlog.IsLate(), Backlog: n.backlog.GetBacklog()}
 		for _, s := range room.subscribers {
-			report.Demand = report.Demand.Add(s.allocate(n.directive.Limit))
+			report.Demand = report.Demand.Add(s.allocate(n.directive.Limit, n.videoReduction))
 			report.Allocation = report.Allocation.Add(s.allocation)
 		}
 		shares, withheld := n.directive.PaddingShares, report.Demand.computeCost(1)-report.Allocation.computeCost(1)
@@ -270,6 +283,9 @@ func (n *modelNode) runFor(duration time.Duration) modelCounts {
 		}
 		if n.runLink(); n.directive.IsActive {
 			n.shedTime += modelStep
+		}
+		if n.directive.VideoReduction > 0 {
+			n.reducedTime += modelStep
 		}
 		if status := n.controller.GetStatus(); status.Cause != None || status.LinkPacketRate > 0 {
 			n.overloadTime += modelStep

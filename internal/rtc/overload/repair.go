@@ -8,10 +8,26 @@ const (
 	maxRepairShare = 0.1
 	freeRepairRate = 2000
 	rationingTime  = time.Second
-	// A subscriber then gets subscriberRepairShare of its packets as repairs, one more per report, and a burst of maxRepairBurst.
+	// A subscriber then gets subscriberRepairShare of its packets as repairs, and its repairAllowance.
 	subscriberRepairShare = 0.08
-	maxRepairBurst        = 40
 )
+
+// repairAllowance is a subscriber's further repairs: at once, and for each report of its room.
+type repairAllowance struct{ burst, countPerReport float64 }
+
+// The scarceAllowance applies while the node reduces video. Its subscribers then lose packets together, and the burst of all of
+// them must fit the link beside the streams.
+var (
+	usualAllowance  = repairAllowance{40, 1}
+	scarceAllowance = repairAllowance{10, 0.25}
+)
+
+func (d *Directive) getRepairAllowance() repairAllowance {
+	if d.VideoReduction > 0 {
+		return scarceAllowance
+	}
+	return usualAllowance
+}
 
 // repairGovernor keeps loss from multiplying a node's output, whatever its cause.
 type repairGovernor struct{ exceededAt time.Time }
@@ -32,17 +48,19 @@ func (g *repairGovernor) update(now time.Time, originalRate, repairRate float64)
 type RepairRation struct{ debt float64 }
 
 // AddPackets takes the packets that the subscriber was sent since its room's previous report.
-func (r *RepairRation) AddPackets(packetCount int) {
-	r.debt = max(r.debt-subscriberRepairShare*float64(packetCount)-1, 0)
+func (r *RepairRation) AddPackets(directive *Directive, packetCount int) {
+	allowance := directive.getRepairAllowance()
+	r.debt = max(min(r.debt, allowance.burst)-subscriberRepairShare*float64(packetCount)-allowance.countPerReport, 0)
 }
 
 // RecordRepair charges one retransmission.
-func (r *RepairRation) RecordRepair() { r.debt = min(r.debt+1, maxRepairBurst) }
+func (r *RepairRation) RecordRepair() { r.debt++ }
 
 // AllowsRepair keeps half of the burst for audio.
 func (r *RepairRation) AllowsRepair(directive *Directive, isVideo bool) bool {
+	burst := directive.getRepairAllowance().burst
 	if isVideo {
-		return !directive.SuspendsVideoRepairs && (!directive.RationsRepairs || r.debt < maxRepairBurst/2)
+		return !directive.SuspendsVideoRepairs && (!directive.RationsRepairs || r.debt < burst/2)
 	}
-	return !directive.RationsRepairs || r.debt <= maxRepairBurst-1
+	return !directive.RationsRepairs || r.debt <= burst-1
 }

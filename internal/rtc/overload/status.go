@@ -16,7 +16,7 @@ func (c Cause) String() string { return [...]string{"none", "cpu", "link"}[c] }
 
 // Status describes a node's overload.
 type Status struct {
-	// Cause is None unless the node withholds media. IsLinkSuspected replaces Link for the first seconds, in which probes
+	// Cause is None unless the node withholds media, or has had to reduce its cameras for long. IsLinkSuspected replaces Link for the first seconds, in which probes
 	// may disprove it.
 	Cause           Cause
 	IsLinkSuspected bool

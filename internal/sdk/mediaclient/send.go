@@ -137,6 +137,13 @@ func (c *Conn) GetSendLimit() float64 {
 	return min(c.session.Estimator.Limit(), cmp.Or(c.announcedLimit, math.Inf(1)))
 }
 
+// GetPathLimit is GetSendLimit without the limit that the server announces.
+func (c *Conn) GetPathLimit() float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.session.Estimator.Limit()
+}
+
 // The callers of the following methods hold the mutex.
 
 // admitPacket reports whether s can send a packet now. It requests the keyframe that s needs.

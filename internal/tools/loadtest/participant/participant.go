@@ -51,6 +51,8 @@ type Participant struct {
 	// record is set before StageJoining, and session before StageJoined. session is nil again in StageEnded.
 	record  *history.Client
 	session atomic.Pointer[client.Session]
+	// isSendingAudio is true while the source of its microphone runs.
+	isSendingAudio atomic.Bool
 	// remoteTracksChanged wakes maintainSubscriptions.
 	remoteTracksChanged chan struct{}
 	assemblers          frameAssemblers

@@ -2,7 +2,9 @@ package participant
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/pion/rtp"
 
@@ -20,6 +22,8 @@ type publication struct {
 	source  *synthetic.Source
 	isMuted bool
 	loop    *eventloop.Loop
+	// isSending is nil unless the track is a microphone.
+	isSending *atomic.Bool
 	// stopSource is nil until the first start.
 	stopSource func()
 }
@@ -27,6 +31,9 @@ type publication struct {
 // addPublication creates a track in its initial mute state. It sends nothing until it is started.
 func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 	published := &publication{loop: p.link.GetLoop(), isMuted: p.isInitiallyMuted(kind)}
+	if kind == protocol.KindAudio {
+		published.isSending = &p.isSendingAudio
+	}
 	rate := p.Plan.Group.Media.GetRate(kind)
 	track := client.NewLocalTrack(client.TrackConfig{
 		Kind: kind, Muted: published.isMuted, LayerCount: rate.LayerCount,
@@ -38,8 +45,9 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 		TrackID: track.ID(), IsVideo: kind.IsVideo(),
 		Kbps: rate.Kbps, FramesPerSecond: rate.FramesPerSecond, SizeVariation: p.Plan.Group.Media.SizeVariation,
 		Encoder: selectEncoder(p.Plan.Group.Media, kind, rate), LayerCount: rate.LayerCount,
-		Random: rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
-		Now:    p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
+		GetLimit: p.buildLimitReader(kind, rate),
+		Random:   rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
+		Now:      p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
 		Send: func(packet *rtp.Packet, content history.Packet) bool {
 			content.PayloadBytes = len(packet.Payload)
 			layer := synthetic.GetLayer(content)
@@ -53,6 +61,25 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 	})
 	p.publications[kind] = published
 	return published
+}
+
+// buildLimitReader returns nil unless the track adapts its bitrate. It gets what the microphone leaves of the session's limit.
+func (p *Participant) buildLimitReader(kind protocol.TrackKind, rate scenario.Rate) func() float64 {
+	media := p.Plan.Group.Media
+	if !media.IsAdaptive || kind != protocol.KindVideo || rate.LayerCount > 1 {
+		return nil
+	}
+	audioBitrate := synthetic.AddHeaders(media.Audio.Kbps, media.Audio.FramesPerSecond)
+	return func() float64 {
+		session := p.session.Load()
+		if session == nil {
+			return math.Inf(1)
+		}
+		if p.isSendingAudio.Load() {
+			return session.SendLimit() - audioBitrate
+		}
+		return session.SendLimit()
+	}
 }
 
 func (p *Participant) isInitiallyMuted(kind protocol.TrackKind) bool {
@@ -71,6 +98,7 @@ func selectEncoder(media scenario.Media, kind protocol.TrackKind, rate scenario.
 func (p *publication) startUnlessMuted() {
 	if !p.isMuted {
 		p.stopSource = p.source.Start(p.loop)
+		p.recordSending(true)
 	}
 }
 
@@ -78,5 +106,12 @@ func (p *publication) startUnlessMuted() {
 func (p *publication) stop() {
 	if p.stopSource != nil {
 		p.stopSource()
+		p.recordSending(false)
+	}
+}
+
+func (p *publication) recordSending(isSending bool) {
+	if p.isSending != nil {
+		p.isSending.Store(isSending)
 	}
 }

@@ -131,6 +131,7 @@ func (m *Media) parse(v value) {
 		optional("video", m.Video.parseVideo),
 		optional("screen", m.Screen.parseVideo),
 		optional("size_variation", func(v value) { m.SizeVariation = v.parseFraction() }),
+		optional("adaptive", func(v value) { m.IsAdaptive = v.parseBool() }),
 		optional("encoder", func(v value) { m.Encoder = parseChoice(v, []string{"ideal", "immediate", "browser"}) }),
 	)
 	if size := m.Audio.Kbps * 1000 / 8 / m.Audio.FramesPerSecond; size > maxAudioPacketBytes {

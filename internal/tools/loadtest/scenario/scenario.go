@@ -67,6 +67,8 @@ type Media struct {
 	SizeVariation float64
 	// Encoder is the model for video and screens: "browser", "immediate", or else the ideal one.
 	Encoder string
+	// IsAdaptive makes a camera with one layer follow its session's send limit.
+	IsAdaptive bool
 }
 
 // GetRate returns the rate of a track of that kind.

@@ -15,6 +15,10 @@ import (
 
 const (
 	maxPayloadBytes = 1200
+	// headerBytes are those of IPv4, UDP and RTP, and the SRTP tag.
+	headerBytes = 20 + 8 + 20 + 16
+	// minAdaptedShare is the fraction of its bitrate that a track keeps under any limit.
+	minAdaptedShare = 0.25
 	// keyframeFactor is the size of a keyframe in average frames.
 	keyframeFactor = 5
 	opusClockRate  = 48_000
@@ -45,6 +49,8 @@ type Config struct {
 	Encoder       Encoder
 	// LayerCount is above 1 for simulcast. Kbps and Encoder then describe the largest layer.
 	LayerCount int
+	// GetLimit, unless it is nil, returns the bits per second that the track should not exceed, with packet headers.
+	GetLimit func() float64
 	// Random is owned by the Source.
 	Random *rand.Rand
 	Now    func() history.Time
@@ -185,15 +191,29 @@ func CountPackets(frameBytes int) int {
 }
 
 func (s *Source) drawFrameBytes(isKeyframe bool) int {
-	mean := s.config.Kbps * 1000 / 8 / s.config.FramesPerSecond
+	share := s.computeAllowedShare()
+	mean := share * s.config.Kbps * 1000 / 8 / s.config.FramesPerSecond
 	if isKeyframe {
-		return cmp.Or(s.config.Encoder.KeyframeBytes, int(mean*keyframeFactor))
+		return cmp.Or(int(share*float64(s.config.Encoder.KeyframeBytes)), int(mean*keyframeFactor))
 	}
 	size := int(mean * (1 + s.config.SizeVariation*(2*s.config.Random.Float64()-1)))
 	if !s.config.IsVideo {
 		return min(size, maxPayloadBytes)
 	}
 	return size
+}
+
+// computeAllowedShare returns the fraction of Config.Kbps that fits Config.GetLimit.
+func (s *Source) computeAllowedShare() float64 {
+	if s.config.GetLimit == nil {
+		return 1
+	}
+	return min(max(s.config.GetLimit()/AddHeaders(s.config.Kbps, s.config.FramesPerSecond), minAdaptedShare), 1)
+}
+
+// AddHeaders returns the bits per second of a track with that payload rate.
+func AddHeaders(kbps, framesPerSecond float64) float64 {
+	return 1000*kbps + 8*headerBytes*framesPerSecond*float64(CountPackets(int(kbps*1000/8/framesPerSecond)))
 }
 
 // buildPacket enlarges a payload that is too small for its header and trailer.

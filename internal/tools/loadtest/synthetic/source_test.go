@@ -192,3 +192,14 @@ func BenchmarkGenerateAndVerify(b *testing.B) {
 		video.sendFrame(b.Context(), time.Second)
 	}
 }
+
+func TestSourceFollowsItsLimitDownToAQuarter(t *testing.T) {
+	const kbps, framesPerSecond = 400, 25
+	for limitShare, expectedBytes := range map[float64]int{2: 2000, 0.5: 1000, 0.01: 500} {
+		source := NewSource(Config{
+			IsVideo: true, Kbps: kbps, FramesPerSecond: framesPerSecond, Random: rand.New(rand.NewPCG(1, 2)),
+			GetLimit: func() float64 { return limitShare * AddHeaders(kbps, framesPerSecond) },
+		})
+		require.Equal(t, expectedBytes, source.drawFrameBytes(false))
+	}
+}

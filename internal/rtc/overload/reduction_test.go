@@ -1,0 +1,91 @@
+package overload
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestFullLinkLowersTheCamerasAndPausesNothing(t *testing.T) {
+	t.Parallel()
+	for _, capacityShare := range []float64{0.75, 0.8, 0.9} {
+		node, fullOutput := startSchool()
+		node.followsReduction, node.linkCapacity.packets, node.maxQueueDelay = true, capacityShare*fullOutput.packets, 10*time.Millisecond
+		counts := node.runFor(5 * time.Second)
+		require.Zero(t, counts.shedTime+counts.overloadTime, "%v of the output", capacityShare)
+		counts = node.runFor(25 * time.Second)
+		assert.Zero(t, counts.shedTime, "%v of the output", capacityShare)
+		assert.Less(t, counts.getLoss(), 0.025, "%v of the output", capacityShare)
+		status := node.controller.GetStatus()
+		assert.Equal(t, Link, status.Cause, "the cluster must learn of a lasting reduction")
+		assert.InDelta(t, 0.9, status.LinkPacketRate/node.linkCapacity.packets, 0.2)
+
+		node.linkCapacity.packets = math.Inf(1)
+		node.runFor(9 * time.Second)
+		assert.Equal(t, Status{}, node.controller.GetStatus())
+	}
+}
+
+func TestLackOfCPUTimeLowersTheCamerasAndPausesNothing(t *testing.T) {
+	t.Parallel()
+	node, fullOutput := startSchool()
+	node.followsReduction, node.cpuPacketRate, node.maxBatchDuration = true, 0.85*fullOutput.packets, 40*time.Millisecond
+	counts := node.runFor(30 * time.Second)
+	assert.Zero(t, counts.shedTime)
+	assert.Positive(t, counts.reducedTime)
+	assert.Less(t, counts.maxDelay, 300*time.Millisecond)
+}
+
+func TestSingleStallOfTheLinkReducesNothing(t *testing.T) {
+	t.Parallel()
+	node, fullOutput := startSchool()
+	node.linkCapacity.packets, node.maxQueueDelay = 0.05*fullOutput.packets, 10*time.Millisecond
+	node.runFor(30 * time.Millisecond)
+	node.linkCapacity.packets = math.Inf(1)
+	require.Zero(t, node.runFor(3*time.Second).reducedTime)
+}
+
+func TestHedgedAudioOfALargeTakeoverLowersTheCamerasAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		ownRate, hedgedRate uint64
+		expectedReduction   float64
+	}{
+		"a zone": {130_000, 60_000, 0.6}, "one of many partners": {300_000, 40_000, 0}, "a small node": {10_000, 10_000, 0},
+	} {
+		var controller Controller
+		controller.Update(startTime, NodeSample{})
+		controller.Update(startTime.Add(time.Second), NodeSample{SentPackets: testCase.ownRate + testCase.hedgedRate, HedgedPackets: testCase.hedgedRate})
+		assert.InDelta(t, testCase.expectedReduction, controller.GetDirective().VideoReduction, 0, name)
+	}
+}
+
+func TestRepairsOfAReducingNodeStayNearATenth(t *testing.T) {
+	const packetsPerReport, reportCount = 17, 10
+	ration, directive, repairCount := RepairRation{}, Directive{RationsRepairs: true, VideoReduction: 0.6}, 0
+	for range reportCount {
+		for ration.AddPackets(&directive, packetsPerReport); ration.AllowsRepair(&directive, false); repairCount++ {
+			ration.RecordRepair()
+		}
+	}
+	require.LessOrEqual(t, repairCount, packetsPerReport*reportCount*15/100)
+}
+
+func TestCameraLimitRefersToTheBitrateBeforeTheReduction(t *testing.T) {
+	var camera CameraRate
+	now := startTime
+	updateAfter := func(elapsed time.Duration, bitrate, reduction float64) float64 {
+		now = now.Add(elapsed)
+		return camera.Update(now, bitrate, reduction)
+	}
+	require.True(t, math.IsInf(updateAfter(0, 100e3, 0.5), 1), "the first frame is no measurement")
+	require.InDelta(t, 500e3, updateAfter(time.Second, 1000e3, 0.5), 0)
+	require.InDelta(t, 400e3, updateAfter(time.Second, 500e3, 0.6), 1)
+	require.True(t, math.IsInf(updateAfter(time.Second, 400e3, 0), 1))
+	require.InDelta(t, 500e3, updateAfter(3*time.Second, 600e3, 0.5), 0, "the encoder was still ramping up")
+	require.True(t, math.IsInf(updateAfter(rampUpTime, 150e3, 0), 1))
+	require.InDelta(t, minCameraBitrate, updateAfter(time.Second, 150e3, 0.6), 0)
+}
