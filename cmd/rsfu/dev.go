@@ -59,7 +59,7 @@ func (c *devCommand) serveClassroom(ctx context.Context, cluster *localcluster.C
 	defer etcd.Close()
 	config := devserver.Config{Key: cluster.Key, WatchStore: etcd.Watch}
 	for _, node := range cluster.Nodes {
-		config.Nodes = append(config.Nodes, devserver.Node{Name: node.Name, URL: node.URL, Process: node})
+		config.Nodes = append(config.Nodes, devserver.Node{Name: node.Name, URL: node.URL, AdminURL: node.AdminURL, Process: node})
 	}
 	server, err := devserver.Listen(max(c.FirstPort-1, 0), config)
 	if err != nil {

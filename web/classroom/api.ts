@@ -24,6 +24,11 @@ export function fetchToken(login: Login): Promise<{ token: string; urls: string[
   return callApi("token", { method: "POST", body: JSON.stringify(login) }).then((response) => response.json());
 }
 
+/** `groups` has the identities of each group. Everyone else returns to the main group. */
+export async function replaceGroups(room: string, groups: Record<string, string[]>): Promise<void> {
+  await callApi("groups", { method: "PUT", body: JSON.stringify({ room, groups }) });
+}
+
 export function fetchCluster(): Promise<{ nodes: NodeStatus[]; rooms: RoomStatus[] }> {
   return callApi("cluster").then((response) => response.json());
 }

@@ -2,6 +2,7 @@
 
 import type { Message, Session } from "../src/index.js";
 import { createElement, getElement, showError } from "./dom.js";
+import { describeGroup } from "./groups.js";
 
 export const CHAT_TOPIC = "chat";
 
@@ -26,13 +27,14 @@ export function enableChat(session: Session): void {
   };
 }
 
-/** Inserts by sequence, because new messages can arrive while the history is read. */
-export function showMessage({ sequence, name = "Notice", data, to }: Message): void {
+/** Inserts by sequence, because new messages can arrive while the history is read. A new group's history repeats some. */
+export function showMessage({ sequence, name = "Notice", data, to, group }: Message): void {
+  const audience = to ? "private" : group && describeGroup(group);
   const list = getElement("chat-messages");
   const item = createElement(
     "li",
     "",
-    createElement("strong", "", to ? `${name} (private)` : name),
+    createElement("strong", "", audience ? `${name} (${audience})` : name),
     createElement("bdi", "", data),
   );
   item.value = sequence;
@@ -40,5 +42,5 @@ export function showMessage({ sequence, name = "Notice", data, to }: Message): v
   let previous = list.lastElementChild as HTMLLIElement | null;
   while (previous && previous.value > sequence)
     [next, previous] = [previous, previous.previousElementSibling as HTMLLIElement | null];
-  list.insertBefore(item, next);
+  if (previous?.value !== sequence) list.insertBefore(item, next);
 }

@@ -9,6 +9,7 @@ const SENTENCE_BY_CODE: Record<string, string | undefined> = {
   message_too_large: "That message is too long.",
   muted_by_moderator: "A moderator has just muted you.",
   no_capacity: "All servers are full.",
+  not_in_group: "Your group has changed, so that was not sent.",
   outcome_unknown: "The class ended before your change was confirmed.",
   permission_denied: "You are not allowed to do that in this class.",
   rate_limited: "That was too fast. Wait a moment and try again.",

@@ -8,6 +8,7 @@ import { runClusterPanel } from "./cluster-panel.js";
 import { enableScreenSharing, showLocalParticipant } from "./controls.js";
 import { getElement, setBadge, setClickHandler, showError } from "./dom.js";
 import { describeError } from "./errors.js";
+import { enableGroups } from "./groups.js";
 import { enableHands } from "./hands.js";
 import { showRemoteParticipants } from "./remote-tiles.js";
 import { BOARD_TOPIC, enableWhiteboard, showStroke } from "./whiteboard.js";
@@ -54,6 +55,7 @@ async function joinClass(login: Login): Promise<void> {
   enableChat(session);
   enableHands(session, login.identity);
   enableWhiteboard(session);
+  enableGroups(session, login.room);
   setClickHandler(getElement("leave"), () => {
     sessionStorage.removeItem(LOGIN_STORAGE_KEY);
     showView("progress", "Leaving the class…");
@@ -64,12 +66,15 @@ async function joinClass(login: Login): Promise<void> {
   sessionStorage.setItem(LOGIN_STORAGE_KEY, JSON.stringify(login));
   getElement("room-name").textContent = login.room;
   showView("class");
-  showHistory(session).catch((error: unknown) => session.state !== "ended" && showError(error));
+  const startHistory = (includeLive: boolean): void =>
+    void showHistory(session, includeLive).catch((error: unknown) => session.state !== "ended" && showError(error));
+  session.on("groupChanged", () => startHistory(true));
+  startHistory(false);
 }
 
-/** Shows the chat and the strokes from before the join. */
-async function showHistory(session: Session): Promise<void> {
-  for await (const message of session.readHistory()) {
+/** Shows the chat and the strokes from before the join, or with `includeLive` those of a group that the session has entered. */
+async function showHistory(session: Session, includeLive: boolean): Promise<void> {
+  for await (const message of session.readHistory({ includeLive })) {
     if (message.topic === CHAT_TOPIC) showMessage(message);
     if (message.topic === BOARD_TOPIC) showStroke(session, message);
   }

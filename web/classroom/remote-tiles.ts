@@ -43,9 +43,10 @@ function attachTrack(track: RemoteTrack): void {
 function renderParticipant(participant: RemoteParticipant): void {
   const tracks = [...participant.tracks.values()];
   const showsVideo = tracks.some((track) => track.kind === "video" && isPlaying(track));
-  tiles.get(participant)?.renderState({ profile: participant, badge: chooseBadge(participant, tracks), showsVideo });
+  const state = { profile: participant, isHidden: !participant.receivable };
+  tiles.get(participant)?.renderState({ ...state, badge: chooseBadge(participant, tracks), showsVideo });
   for (const track of tracks)
-    tiles.get(track)?.renderState({ profile: participant, note: "screen", badge: "", showsVideo: isPlaying(track) });
+    tiles.get(track)?.renderState({ ...state, note: "screen", badge: "", showsVideo: isPlaying(track) });
 }
 
 function chooseBadge(participant: RemoteParticipant, tracks: RemoteTrack[]): string {

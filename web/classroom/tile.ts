@@ -8,6 +8,8 @@ export interface TileState {
   note?: string;
   badge: string;
   showsVideo: boolean;
+  /** The participant is in another breakout group. */
+  isHidden?: boolean;
 }
 
 /** A participant in the video grid, or a shared screen on the stage above it. */
@@ -40,7 +42,7 @@ export class Tile {
     layOutGrid();
   }
 
-  renderState({ profile, note, badge, showsVideo }: TileState): void {
+  renderState({ profile, note, badge, showsVideo, isHidden = false }: TileState): void {
     const [initial = ""] = profile.name;
     this.#avatar.textContent = initial.toUpperCase();
     this.#name.textContent = note ? `${profile.name} (${note})` : profile.name;
@@ -48,6 +50,8 @@ export class Tile {
     this.element.classList.toggle("tutor", profile.attributes.role === "tutor");
     this.video.style.visibility = showsVideo ? "" : "hidden";
     setBadge(this.#badge, badge);
+    this.element.hidden = isHidden;
+    layOutGrid();
   }
 
   /** Shows whether `identity` speaks, and how good its connection is. */
@@ -65,5 +69,5 @@ export class Tile {
 
 function layOutGrid(): void {
   const grid = getElement("grid");
-  grid.style.setProperty("--column-count", String(Math.ceil(Math.sqrt(grid.childElementCount))));
+  grid.style.setProperty("--column-count", String(Math.ceil(Math.sqrt(grid.querySelectorAll(".tile:not([hidden])").length))));
 }

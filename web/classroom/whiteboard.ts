@@ -26,6 +26,7 @@ export function enableWhiteboard(session: Session): void {
     }
   };
   board.replaceChildren();
+  session.on("groupChanged", () => board.replaceChildren());
   for (const event of ["attached", "roomAttributesChanged", "grantsChanged"] as const) session.on(event, renderBoard);
   session.on("message", (message) => {
     if (message.topic !== BOARD_TOPIC) return;
@@ -45,13 +46,14 @@ export function enableWhiteboard(session: Session): void {
   board.onpointerdown = (event) => drawStroke(session, event);
 }
 
-/** The element is not shown if the stroke belongs to an earlier page. */
-export function showStroke(session: Session, { data }: { data: string }): SVGPolylineElement {
+/** The element is not shown if the stroke belongs to an earlier page, or to another breakout group. */
+export function showStroke(session: Session, { data, group }: { data: string; group?: string }): SVGPolylineElement {
   const [page, ...points] = data.split(" ");
   const stroke = document.createElementNS("http://www.w3.org/2000/svg", "polyline");
   stroke.dataset.page = page;
   stroke.setAttribute("points", points.join(" "));
-  if (page === session.roomAttributes.board) board.append(stroke);
+  const isForOwnGroup = group === undefined || group === (session.group === "*" ? "main" : session.group);
+  if (page === session.roomAttributes.board && isForOwnGroup) board.append(stroke);
   return stroke;
 }
 

@@ -17,6 +17,7 @@ const TUTOR_GRANTS = {
   subscribe: true,
   send: ["*"],
   attributes: { others: ["hand"], room: ["board"] },
+  groups: ["*"],
 };
 
 /** The method, the path below the room and the body of each command, for a percent-encoded identity. */
@@ -57,6 +58,15 @@ export function createBackend({ signalingUrls, tokenKey, adminUrls, adminToken, 
     return [503, { message: "no node has confirmed the command" }];
   }
 
+  /** `body` has the identities of each breakout group, such as `{"red": ["ada"]}`. `{}` ends the groups. */
+  function replaceGroups(room, body) {
+    try {
+      return callAdminApi(room, ["PUT", "groups", JSON.parse(body)]);
+    } catch {
+      return [400, { message: "body is not JSON" }];
+    }
+  }
+
   async function receiveWebhook(request, body) {
     let webhook;
     try {
@@ -75,10 +85,11 @@ export function createBackend({ signalingUrls, tokenKey, adminUrls, adminToken, 
     const user = await findUser(request);
     if (!user) return [401, { message: "user is not logged in" }];
     if (pathname === "/token") return [200, { urls: signalingUrls, token: await signToken(user) }];
+    if (user.role !== "tutor") return [403, { message: "only a tutor may moderate" }];
+    if (pathname === "/groups") return replaceGroups(user.room, await readBody(request));
     const buildCall = COMMANDS.get(pathname.slice(1));
     const identity = searchParams.get("identity") ?? "";
     if (!buildCall) return [404, { message: "path is unknown" }];
-    if (user.role !== "tutor") return [403, { message: "only a tutor may moderate" }];
     // A URL resolves the segments "." and "..", even if they are percent-encoded.
     if (pathname !== "/close" && /^\.{0,2}$/.test(identity)) return [400, { message: "identity is missing or invalid" }];
     return callAdminApi(user.room, buildCall(encodeURIComponent(identity)));

@@ -25,9 +25,10 @@ type Process interface {
 
 // Node is one node of the cluster.
 type Node struct {
-	Name    string
-	URL     string
-	Process Process
+	Name     string
+	URL      string
+	AdminURL string
+	Process  Process
 }
 
 type nodeStatus struct {

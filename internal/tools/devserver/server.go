@@ -1,5 +1,5 @@
-// Package devserver serves the example classroom of `rsfu dev`, and an API that signs tokens and injects
-// faults without authentication. It therefore listens only on loopback and refuses other origins.
+// Package devserver serves the example classroom of `rsfu dev`, and an API that signs tokens, assigns groups and
+// injects faults without authentication. It therefore listens only on loopback and refuses other origins.
 package devserver
 
 import (
@@ -79,6 +79,7 @@ func (s *Server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(staticFiles))
 	mux.HandleFunc("POST /api/token", s.handleToken)
+	mux.HandleFunc("PUT /api/groups", s.handleGroups)
 	mux.HandleFunc("GET /api/cluster", s.handleCluster)
 	mux.HandleFunc("POST /api/nodes/{node}/{action}", s.handleNodeAction)
 	return requireLoopbackHost(http.NewCrossOriginProtection().Handler(mux))

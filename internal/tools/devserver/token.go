@@ -31,6 +31,7 @@ func (r tokenRequest) buildClaims() auth.Claims {
 	}
 	if r.Role == "tutor" {
 		claims.Grants.Attributes.Others, claims.Grants.Attributes.Room = []string{"hand"}, []string{"board"}
+		claims.Grants.Groups = []string{protocol.AllGroups}
 	}
 	return claims
 }

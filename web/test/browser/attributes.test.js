@@ -42,8 +42,8 @@ async function startBackend() {
   });
 }
 
-function callBackend(path, role = "") {
-  return fetch(`${backendUrl}${path}`, { method: "POST", headers: { role } });
+function callBackend(path, role = "", body = undefined) {
+  return fetch(`${backendUrl}${path}`, { method: "POST", headers: { role }, body });
 }
 
 async function joinAs(role, options) {
@@ -72,6 +72,17 @@ test("the example backend signs tokens, moderates for a tutor only, and accepts 
   }
   await student.waitForEvent({ type: "moderator_muted", identity: STUDENT });
   assert.equal((await waitForWebhook("track.muted")).data.muted_by, "moderator");
+  const groups = JSON.stringify({ red: [STUDENT] });
+  for (const [role, body, status] of [
+    ["student", groups, 403],
+    ["tutor", "{", 400],
+    ["tutor", '{"not a name": []}', 400],
+    ["tutor", groups, 200],
+  ]) {
+    assert.equal((await callBackend("/groups", role, body)).status, status, body);
+  }
+  const { group_changes: changes } = (await waitForWebhook("groups.changed")).data;
+  assert.deepEqual(changes, [{ identity: STUDENT, group: "red", previous_group: "main" }]);
   assert.equal((await callBackend("/close", "tutor")).status, 200);
   assert.equal((await waitForWebhook("room.finished")).data.reason, "room_closed");
 });

@@ -3,6 +3,7 @@ import { execFileSync } from "node:child_process";
 import { test } from "node:test";
 
 import { IS_FIREFOX } from "../support/browser.js";
+import { joinClassroom, submitJoinForm, waitForNewFrames, waitForText } from "../support/classroom.js";
 import { RSFU_BINARY } from "../support/cluster.js";
 import { useFixture } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
@@ -12,41 +13,11 @@ const ROOM_WITH_MARKUP = "<i>algebra</i>";
 
 const fixture = useFixture();
 
-async function joinClassroom(name, room, role) {
-  return submitJoinForm(await fixture.openPage(fixture.cluster.url), name, room, role);
-}
-
-async function submitJoinForm(page, name, room, role = "student") {
-  await page.$eval("form", ({ elements }, values) => ([elements.name.value, elements.room.value, elements.role.value] = values), [
-    name,
-    room,
-    role,
-  ]);
-  await page.click("form button");
-  await waitForText(page, "#connection-state", "connected");
-  return page;
-}
-
-function waitForText(page, selector, text) {
-  const hasText = (elements, text) => elements.some((element) => element.textContent.includes(text));
-  return waitUntil(`${selector} shows ${text}`, () => page.$$eval(selector, hasText, text));
-}
-
-async function waitForNewFrames(video) {
-  const counter = await video.evaluateHandle((element) => {
-    const counter = { frameCount: 0 };
-    const countFrame = () => {
-      counter.frameCount++;
-      element.requestVideoFrameCallback(countFrame);
-    };
-    element.requestVideoFrameCallback(countFrame);
-    return counter;
-  });
-  await waitUntil("the video plays", () => counter.evaluate(({ frameCount }) => frameCount > 10));
-}
-
 test("markup in a display name or a room name is shown as text", async () => {
-  const pages = [await joinClassroom("Grace", ROOM_WITH_MARKUP), await joinClassroom(NAME_WITH_MARKUP, ROOM_WITH_MARKUP)];
+  const pages = [
+    await joinClassroom(fixture, "Grace", ROOM_WITH_MARKUP),
+    await joinClassroom(fixture, NAME_WITH_MARKUP, ROOM_WITH_MARKUP),
+  ];
   for (const page of pages) {
     await waitForText(page, ".tile .name", NAME_WITH_MARKUP);
     await waitForText(page, "#rooms", ROOM_WITH_MARKUP);
@@ -60,9 +31,9 @@ test("the chat shows markup as text, and a late joiner sees the earlier messages
     await page.type("#chat-input", `${text}\n`);
     await waitForText(page, "#chat-messages", text);
   };
-  const first = await joinClassroom("Grace", fixture.room);
+  const first = await joinClassroom(fixture, "Grace", fixture.room);
   await sendMessage(first, NAME_WITH_MARKUP);
-  const late = await joinClassroom("Ada", fixture.room);
+  const late = await joinClassroom(fixture, "Ada", fixture.room);
   await sendMessage(late, "Hello");
   for (const page of [first, late]) {
     await waitUntil("both messages are shown", async () => (await listMessages(page)).length === 2);
@@ -74,8 +45,8 @@ test("the chat shows markup as text, and a late joiner sees the earlier messages
 test("everyone sees one queue of hands, the whiteboard and the recording mark, also after a late join", async () => {
   const listHands = (page) => page.$$eval("#hand-queue li", (items) => items.map(({ textContent }) => textContent));
   const [tutor, student] = [
-    await joinClassroom("Grace", fixture.room, "tutor"),
-    await joinClassroom(NAME_WITH_MARKUP, fixture.room),
+    await joinClassroom(fixture, "Grace", fixture.room, "tutor"),
+    await joinClassroom(fixture, NAME_WITH_MARKUP, fixture.room),
   ];
   await student.click("#hand");
   await waitForText(tutor, "#hand-queue", NAME_WITH_MARKUP);
@@ -96,7 +67,7 @@ test("everyone sees one queue of hands, the whiteboard and the recording mark, a
   const { urls } = await fixture.cluster.fetchCredentials(fixture.room, "r");
   await (await fixture.openParticipant()).join({ urls, token, kinds: [], autoSubscribe: false });
 
-  const late = await joinClassroom("Alan", fixture.room);
+  const late = await joinClassroom(fixture, "Alan", fixture.room);
   for (const page of [tutor, student, late]) {
     await page.waitForSelector("#recording:not([hidden])");
     await page.waitForSelector("#board polyline");
@@ -115,7 +86,10 @@ test("everyone sees one queue of hands, the whiteboard and the recording mark, a
 });
 
 test("stopping the camera releases it, and starting it plays again", async () => {
-  const [tutor, student] = [await joinClassroom("Grace", fixture.room), await joinClassroom("Ada", fixture.room)];
+  const [tutor, student] = [
+    await joinClassroom(fixture, "Grace", fixture.room),
+    await joinClassroom(fixture, "Ada", fixture.room),
+  ];
   const source = await student.evaluateHandle(() => document.querySelector(".tile video").srcObject.getTracks()[0]);
   await student.click("#camera");
   await waitUntil("the camera is released", () => source.evaluate(({ readyState }) => readyState === "ended"));
@@ -128,7 +102,7 @@ test("stopping the camera releases it, and starting it plays again", async () =>
 });
 
 test("a student who opens the page in a new tab replaces the session, and the first tab says so", async () => {
-  const first = await joinClassroom("Ada", fixture.room);
+  const first = await joinClassroom(fixture, "Ada", fixture.room);
   const second = await first.browserContext().newPage({ type: "window" });
   await second.goto(fixture.cluster.url);
   await submitJoinForm(second, "Ada", fixture.room);
@@ -138,7 +112,7 @@ test("a student who opens the page in a new tab replaces the session, and the fi
 
 test("a tile hides its video while the subscribe grant is withdrawn", async () => {
   const tutor = await fixture.joinRoom("tutor", { kinds: ["video"] });
-  const student = await joinClassroom("Ada", fixture.room);
+  const student = await joinClassroom(fixture, "Ada", fixture.room);
   const video = await student.waitForSelector(".tile:nth-child(2) video", { visible: true });
   const findStudent = async () => (await tutor.getRecord()).events.find(({ identity }) => identity !== "tutor");
   const { identity } = await waitUntil("the student has joined", findStudent);
@@ -161,7 +135,7 @@ const TAB_RESTORES = {
 for (const [name, restoreTab] of Object.entries(TAB_RESTORES)) {
   test(`a student stays muted after a tab ${name}`, { skip: IS_FIREFOX && name === "crash" }, async () => {
     const tutor = await fixture.joinRoom("tutor", { kinds: [] });
-    const student = await joinClassroom("Ada", fixture.room);
+    const student = await joinClassroom(fixture, "Ada", fixture.room);
     await student.click("#microphone");
     await student.click("#camera");
     await restoreTab(student);
@@ -172,7 +146,10 @@ for (const [name, restoreTab] of Object.entries(TAB_RESTORES)) {
 }
 
 test("the buttons mute, share a screen, kill the owner and leave, and a reload keeps the mute", async () => {
-  const [tutor, student] = [await joinClassroom("Grace", fixture.room), await joinClassroom("Ada", fixture.room)];
+  const [tutor, student] = [
+    await joinClassroom(fixture, "Grace", fixture.room),
+    await joinClassroom(fixture, "Ada", fixture.room),
+  ];
   const video = await tutor.waitForSelector(".tile:nth-child(2) video");
   await waitForNewFrames(video);
   await student.click("#microphone");

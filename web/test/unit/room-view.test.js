@@ -121,3 +121,25 @@ test("a selection pauses the other unmuted subscriptions of its media, also thos
   view.applyEvent({ identity: "alice" }, buildRoster({ kind: "audio", isSubscribed: false }));
   assert.equal(track.paused, false);
 });
+
+test("a change of groups stops the other groups' media before any listener runs, and keeps the subscription", () => {
+  const receiver = createReceiver("audio");
+  const observed = [];
+  const observe = (event) => observed.push(`${event} ${view.tracks.get("device")?.mediaStreamTrack !== undefined}`);
+  const view = new RoomView(observe, () => [receiver]);
+  let roster = { ...buildRoster({ kind: "audio" }), sequence: 0 };
+  view.loadRoster(roster, "alice");
+  const assign = (identity, group) => {
+    const event = { sequence: roster.sequence + 1, type: "groups", identity: "", group_changes: [{ identity, group }] };
+    observed.length = 0;
+    view.applyEvent(event, (roster = applyEvent(roster, event)));
+    return observed;
+  };
+  assert.deepEqual(assign("alice", "red"), ["groupChanged false", "participantUpdated false", "trackUpdated false"]);
+  assert.equal(view.tracks.get("device").subscribed, true);
+  assert.equal(view.messageGroup, "red");
+  assert.deepEqual(assign("__proto__", "red"), []);
+  assert.deepEqual(assign("bob", "*"), ["participantUpdated true", "trackUpdated true"]);
+  for (const identity of ["alice", "bob", "__proto__"]) assign(identity, "main");
+  assert.equal(view.messageGroup, undefined);
+});

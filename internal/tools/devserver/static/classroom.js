@@ -7,6 +7,9 @@ import { LocalTrack as LocalTrack2, Session } from "./rsfu.js";
 function fetchToken(login) {
   return callApi("token", { method: "POST", body: JSON.stringify(login) }).then((response) => response.json());
 }
+async function replaceGroups(room, groups) {
+  await callApi("groups", { method: "PUT", body: JSON.stringify({ room, groups }) });
+}
 function fetchCluster() {
   return callApi("cluster").then((response) => response.json());
 }
@@ -50,6 +53,7 @@ var SENTENCE_BY_CODE = {
   message_too_large: "That message is too long.",
   muted_by_moderator: "A moderator has just muted you.",
   no_capacity: "All servers are full.",
+  not_in_group: "Your group has changed, so that was not sent.",
   outcome_unknown: "The class ended before your change was confirmed.",
   permission_denied: "You are not allowed to do that in this class.",
   rate_limited: "That was too fast. Wait a moment and try again.",
@@ -96,6 +100,48 @@ function setClickHandler(button, action) {
   };
 }
 
+// classroom/groups.ts
+var STUDENTS_PER_GROUP = 2;
+function enableGroups(session, room) {
+  const renderGroups = () => {
+    const namesByGroup = /* @__PURE__ */ new Map();
+    for (const { name, group } of [...session.participants.values(), { name: "you", group: session.group }])
+      namesByGroup.set(group, [...namesByGroup.get(group) ?? [], name]);
+    const hasGroups = [...namesByGroup.keys()].some((group) => group !== "main");
+    const isTutor = session.grants.groups?.includes("*") ?? false;
+    const items = [...namesByGroup.keys()].sort().map((group) => createGroupItem(group, namesByGroup.get(group) ?? [], isTutor));
+    getElement("group-list").replaceChildren(...hasGroups ? items : []);
+    getElement("groups").hidden = !(hasGroups || isTutor) || session.state === "ended";
+    getElement("split").hidden = !isTutor;
+    getElement("address-all").hidden = !isTutor || !hasGroups;
+    renderToggle("split", hasGroups, hasGroups ? "End groups" : "Split into groups");
+    renderToggle("address-all", session.group === "*", session.group === "*" ? "Stop addressing all" : "Address all");
+    setBadge(getElement("group"), hasGroups && session.state !== "ended" ? describeGroup(session.group) : "");
+    setClickHandler(getElement("split"), () => replaceGroups(room, hasGroups ? {} : splitStudents(session)));
+  };
+  const createGroupItem = (group, names, isTutor) => {
+    const visit = createElement("button", "", "Visit");
+    visit.hidden = !isTutor || group === session.group || group === "*";
+    setClickHandler(visit, () => session.enterGroup(group));
+    const heading = createElement("div", "", createElement("strong", "", describeGroup(group)), visit);
+    return createElement("li", "", heading, createElement("bdi", "", names.join(", ")));
+  };
+  const events = ["attached", "groupChanged", "participantJoined", "participantUpdated", "participantLeft", "ended"];
+  for (const event of events) session.on(event, renderGroups);
+  setClickHandler(getElement("address-all"), () => session.enterGroup(session.group === "*" ? "main" : "*"));
+}
+function splitStudents(session) {
+  const students = [...session.participants.values()].filter(({ attributes }) => attributes.role !== "tutor");
+  const [groups, round] = [{}, crypto.randomUUID().slice(0, 8)];
+  for (const [index, { identity }] of students.entries())
+    (groups[`${1 + Math.floor(index / STUDENTS_PER_GROUP)}.${round}`] ??= []).push(identity);
+  return groups;
+}
+function describeGroup(group) {
+  if (group === "*") return "addressing all";
+  return group === "main" ? "main group" : `group ${group.split(".")[0]}`;
+}
+
 // classroom/chat.ts
 var CHAT_TOPIC = "chat";
 function enableChat(session) {
@@ -114,12 +160,13 @@ function enableChat(session) {
     }).finally(() => pendingItem.remove());
   };
 }
-function showMessage({ sequence, name = "Notice", data, to }) {
+function showMessage({ sequence, name = "Notice", data, to, group }) {
+  const audience = to ? "private" : group && describeGroup(group);
   const list = getElement("chat-messages");
   const item = createElement(
     "li",
     "",
-    createElement("strong", "", to ? `${name} (private)` : name),
+    createElement("strong", "", audience ? `${name} (${audience})` : name),
     createElement("bdi", "", data)
   );
   item.value = sequence;
@@ -127,7 +174,7 @@ function showMessage({ sequence, name = "Notice", data, to }) {
   let previous = list.lastElementChild;
   while (previous && previous.value > sequence)
     [next, previous] = [previous, previous.previousElementSibling];
-  list.insertBefore(item, next);
+  if (previous?.value !== sequence) list.insertBefore(item, next);
 }
 
 // classroom/cluster-panel.ts
@@ -235,7 +282,7 @@ var Tile = class {
     }
     layOutGrid();
   }
-  renderState({ profile, note, badge, showsVideo }) {
+  renderState({ profile, note, badge, showsVideo, isHidden = false }) {
     const [initial = ""] = profile.name;
     this.#avatar.textContent = initial.toUpperCase();
     this.#name.textContent = note ? `${profile.name} (${note})` : profile.name;
@@ -243,6 +290,8 @@ var Tile = class {
     this.element.classList.toggle("tutor", profile.attributes.role === "tutor");
     this.video.style.visibility = showsVideo ? "" : "hidden";
     setBadge(this.#badge, badge);
+    this.element.hidden = isHidden;
+    layOutGrid();
   }
   /** Shows whether `identity` speaks, and how good its connection is. */
   renderActivity(session, identity) {
@@ -257,7 +306,7 @@ var Tile = class {
 };
 function layOutGrid() {
   const grid = getElement("grid");
-  grid.style.setProperty("--column-count", String(Math.ceil(Math.sqrt(grid.childElementCount))));
+  grid.style.setProperty("--column-count", String(Math.ceil(Math.sqrt(grid.querySelectorAll(".tile:not([hidden])").length))));
 }
 
 // classroom/controls.ts
@@ -393,9 +442,10 @@ function attachTrack(track) {
 function renderParticipant(participant) {
   const tracks = [...participant.tracks.values()];
   const showsVideo = tracks.some((track) => track.kind === "video" && isPlaying(track));
-  tiles.get(participant)?.renderState({ profile: participant, badge: chooseBadge(participant, tracks), showsVideo });
+  const state = { profile: participant, isHidden: !participant.receivable };
+  tiles.get(participant)?.renderState({ ...state, badge: chooseBadge(participant, tracks), showsVideo });
   for (const track of tracks)
-    tiles.get(track)?.renderState({ profile: participant, note: "screen", badge: "", showsVideo: isPlaying(track) });
+    tiles.get(track)?.renderState({ ...state, note: "screen", badge: "", showsVideo: isPlaying(track) });
 }
 function chooseBadge(participant, tracks) {
   if (participant.presence === "reconnecting") return "reconnecting";
@@ -427,6 +477,7 @@ function enableWhiteboard(session) {
     }
   };
   board.replaceChildren();
+  session.on("groupChanged", () => board.replaceChildren());
   for (const event of ["attached", "roomAttributesChanged", "grantsChanged"]) session.on(event, renderBoard);
   session.on("message", (message) => {
     if (message.topic !== BOARD_TOPIC) return;
@@ -446,12 +497,13 @@ function enableWhiteboard(session) {
   );
   board.onpointerdown = (event) => drawStroke(session, event);
 }
-function showStroke(session, { data }) {
+function showStroke(session, { data, group }) {
   const [page, ...points] = data.split(" ");
   const stroke = document.createElementNS("http://www.w3.org/2000/svg", "polyline");
   stroke.dataset.page = page;
   stroke.setAttribute("points", points.join(" "));
-  if (page === session.roomAttributes.board) board.append(stroke);
+  const isForOwnGroup = group === void 0 || group === (session.group === "*" ? "main" : session.group);
+  if (page === session.roomAttributes.board && isForOwnGroup) board.append(stroke);
   return stroke;
 }
 function drawStroke(session, start) {
@@ -518,6 +570,7 @@ async function joinClass(login) {
   enableChat(session);
   enableHands(session, login.identity);
   enableWhiteboard(session);
+  enableGroups(session, login.room);
   setClickHandler(getElement("leave"), () => {
     sessionStorage.removeItem(LOGIN_STORAGE_KEY);
     showView("progress", "Leaving the class\u2026");
@@ -528,10 +581,12 @@ async function joinClass(login) {
   sessionStorage.setItem(LOGIN_STORAGE_KEY, JSON.stringify(login));
   getElement("room-name").textContent = login.room;
   showView("class");
-  showHistory(session).catch((error) => session.state !== "ended" && showError(error));
+  const startHistory = (includeLive) => void showHistory(session, includeLive).catch((error) => session.state !== "ended" && showError(error));
+  session.on("groupChanged", () => startHistory(true));
+  startHistory(false);
 }
-async function showHistory(session) {
-  for await (const message of session.readHistory()) {
+async function showHistory(session, includeLive) {
+  for await (const message of session.readHistory({ includeLive })) {
     if (message.topic === CHAT_TOPIC) showMessage(message);
     if (message.topic === BOARD_TOPIC) showStroke(session, message);
   }
