@@ -46,3 +46,11 @@ func (s *Session) FailRecording(ctx context.Context, failure protocol.RecordingF
 	s.submitLeave(&failure)
 	return s.waitForLeave(ctx)
 }
+
+// RequestSuccessor lets a second recorder join before this one leaves, and lists the room as a pending recording. The
+// event protocol.EventSuccession with protocol.SuccessionStarted tells of that join.
+func (s *Session) RequestSuccessor() *Call {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.submitRequestLocked(protocol.Request{Action: protocol.ActionRequestSuccessor})
+}

@@ -11,7 +11,8 @@ type ParticipantKind string
 // The kinds of hidden participants. They cannot publish, and their sessions end with that of the last visible participant.
 const (
 	ParticipantHidden ParticipantKind = "hidden"
-	// ParticipantRecorder sets RoomInfo.IsRecording for as long as its session lasts. A room has at most one.
+	// ParticipantRecorder sets RoomInfo.IsRecording for as long as its session lasts. A room has at most one,
+	// or two during a Succession.
 	ParticipantRecorder ParticipantKind = "recorder"
 )
 
@@ -22,10 +23,23 @@ const MaxHiddenParticipants = 4
 const (
 	// CodeRoomEmpty refuses its join, or ends its session, because the room has no visible participant.
 	CodeRoomEmpty ErrorCode = "room_empty"
-	// CodeRecorderPresent refuses a recorder while another one is connected.
+	// CodeRecorderPresent refuses a recorder while another one is connected, and has not asked for a successor.
 	CodeRecorderPresent ErrorCode = "recorder_present"
 	// CodeRecordingStopped refuses a recorder, or ends its session, because the backend has stopped the recording.
 	CodeRecordingStopped ErrorCode = "recording_stopped"
+)
+
+// Succession is the state of a recorder in a planned change of recorders, which overlap so that nothing is lost.
+type Succession string
+
+// States of a succession.
+const (
+	// SuccessionRequested follows ActionRequestSuccessor. The room then admits a second recorder.
+	SuccessionRequested Succession = "requested"
+	// SuccessionStarted tells the first recorder that the second one has joined.
+	SuccessionStarted Succession = "started"
+	// SuccessionSuccessor is the state in which the second recorder joins.
+	SuccessionSuccessor Succession = "successor"
 )
 
 var failureCausePattern = regexp.MustCompile(`^[a-z0-9_]{1,64}$`)

@@ -44,8 +44,10 @@ type Participant struct {
 	Name      string   `json:"name,omitempty"`
 	Presence  Presence `json:"presence"`
 	// Kind is set for a hidden participant, which only that participant and the backend see.
-	Kind       ParticipantKind `json:"kind,omitempty"`
-	Attributes Attributes      `json:"attributes,omitempty"`
+	Kind ParticipantKind `json:"kind,omitempty"`
+	// Succession may be set for a recorder.
+	Succession Succession `json:"succession,omitempty"`
+	Attributes Attributes `json:"attributes,omitempty"`
 	// AttributeSequences has the event that gave each attribute, and NameKey, its value, unless the token did.
 	AttributeSequences map[string]uint64 `json:"attribute_sequences,omitempty"`
 	// Tracks are in publication order.
@@ -81,6 +83,8 @@ const (
 	ActionSend          Action = "send"
 	ActionSetAttributes Action = "set_attributes"
 	ActionEnterGroup    Action = "enter_group"
+	// ActionRequestSuccessor is only for a recorder.
+	ActionRequestSuccessor Action = "request_successor"
 )
 
 // CarriesData reports whether a request with a has the application's data. Such a request is only for a node with
@@ -105,7 +109,7 @@ type Request struct {
 	Group string `json:"group,omitempty"`
 	// Failure may be set for the ActionLeave of a recorder.
 	Failure *RecordingFailure `json:"failure,omitzero"`
-	// TrackID is set for every other action.
+	// TrackID is set for the actions on an existing track.
 	TrackID string `json:"track_id,omitempty"`
 	// Sequence is set for ActionUnmute: the last event that the client had applied when its user asked.
 	// A request that is sent again keeps it.
@@ -153,6 +157,8 @@ const (
 	EventRecording EventType = "recording"
 	// EventGroups changes RoomInfo.Groups. Its Identity is the author, or empty for the application's backend.
 	EventGroups EventType = "groups"
+	// EventSuccession sets the Succession of a recorder.
+	EventSuccession EventType = "succession"
 	// EventSkipped takes the sequence of an event that is not for the receiver. It has no Identity.
 	EventSkipped EventType = "skipped"
 )
@@ -162,7 +168,7 @@ func (t EventType) IsKnown() bool {
 	switch t {
 	case EventJoined, EventReplaced, EventLeft, EventPresence, EventPublished, EventUnpublished, EventMuted, EventUnmuted,
 		EventCodecFallback, EventSubscribed, EventUnsubscribed, EventModeratorMuted, EventGrantsChanged,
-		EventMessage, EventAttributes, EventRecording, EventGroups, EventSkipped:
+		EventMessage, EventAttributes, EventRecording, EventGroups, EventSuccession, EventSkipped:
 		return true
 	default:
 		return false
@@ -193,6 +199,7 @@ type Event struct {
 	Message       *Message         `json:"message,omitzero"`        // message
 	Attributes    *AttributeChange `json:"attributes,omitzero"`     // attributes
 	IsRecording   bool             `json:"recording,omitzero"`      // recording
+	Succession    Succession       `json:"succession,omitempty"`    // succession
 	GroupChanges  []GroupChange    `json:"group_changes,omitempty"` // groups
 	TrackID       string           `json:"track_id,omitempty"`      // all other types
 }

@@ -138,6 +138,8 @@ func (r Request) ValidateChange() error {
 		return validateAttributeChange(r.Attributes)
 	case ActionEnterGroup:
 		return ValidateGroup(r.Group)
+	case ActionRequestSuccessor:
+		return nil
 	case ActionLeave:
 		if r.Failure != nil {
 			return r.Failure.Validate()

@@ -108,13 +108,31 @@ func (b *benchmark) measureTakeovers(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		var gaps []time.Duration
-		for _, lesson := range lessons {
-			gaps = append(gaps, lesson[len(lesson)-1].Entries[0].Time.Sub(lesson[len(lesson)-2].SavedUntil))
+		if name == "term" {
+			// It goes on recording beside its successor.
+			if err := previous.Wait(); err != nil {
+				return err
+			}
+			lessons = b.readLessons()
 		}
-		b.printSummary("gap after "+name, gaps)
+		var gaps, mediaGaps []time.Duration
+		for _, lesson := range lessons {
+			next, savedUntil := lesson[len(lesson)-1], lesson[len(lesson)-2].SavedUntil
+			gaps, mediaGaps = append(gaps, next.Entries[0].Time.Sub(savedUntil)), append(mediaGaps, findLastFileStart(next).Sub(savedUntil))
+		}
+		b.printSummary("gap after "+name+", negative for an overlap", gaps)
+		b.printSummary("  until every track has a frame", mediaGaps)
 	}
 	return nil
+}
+
+func findLastFileStart(part archive.SavedPart) (startedAt time.Time) {
+	for _, entry := range part.Entries {
+		if entry.Type == archive.EntryFileStarted && entry.Time.After(startedAt) {
+			startedAt = entry.Time
+		}
+	}
+	return startedAt
 }
 
 // checkFiles ends the recorder, counts the gaps that the timelines name, and decodes the files of some publishers.

@@ -15,6 +15,8 @@ type composeCommand struct {
 	Directories []string `arg:"" name:"lesson" sep:"none" help:"Directory of the lesson, OUTPUT/ROOM/LESSON. Name one for each disk that has a part of it."`
 	Output      string   `required:"" short:"o" placeholder:"FILE" help:"New file that ends with .mp4 or .webm."`
 	Height      int      `default:"720" help:"Rows of the video, which has the shape 16:9."`
+	Group       string   `xor:"view" help:"Show this breakout group while it has members. Default: the main group."`
+	Follow      string   `xor:"view" placeholder:"IDENTITY" help:"Show the breakout group that this participant is in at each time."`
 	FFmpeg      string   `name:"ffmpeg" default:"ffmpeg" help:"Name or path of ffmpeg."`
 }
 
@@ -31,7 +33,7 @@ var gapView = view[compose.TimelineEntry]{
 
 func (c *composeCommand) Run(ctx context.Context) error {
 	timeline, err := compose.WriteVideo(ctx, compose.Config{
-		Directories: c.Directories, OutputPath: c.Output, Height: c.Height, FFmpeg: c.FFmpeg, Log: os.Stderr,
+		Directories: c.Directories, OutputPath: c.Output, Height: c.Height, Group: c.Group, Follow: c.Follow, FFmpeg: c.FFmpeg, Log: os.Stderr,
 	})
 	if err != nil {
 		return err

@@ -27,6 +27,10 @@ const (
 	tokenLifetime = time.Minute
 	joinTimeout   = 15 * time.Second
 	leaveTimeout  = 5 * time.Second
+	// A recorder that is asked to exit waits up to successorTimeout for another one to join. It then records for
+	// overlapDuration more, in which that one negotiates and gets its keyframes. Together they are below the 10 s after which Docker kills.
+	successorTimeout = 4 * time.Second
+	overlapDuration  = 3 * time.Second
 	// reasonShutdown is the reason of a stopped entry if the recorder was asked to exit.
 	reasonShutdown = "shutdown"
 )
@@ -95,6 +99,8 @@ type recording struct {
 	logger  *slog.Logger
 	// stop gets the reason of the part's stopped entry.
 	stop chan string
+	// successorJoined gets a value at protocol.SuccessionStarted.
+	successorJoined chan struct{}
 	// writeError is valid once written is closed. With a stalled disk, that can be long after waitForEnd.
 	written    chan struct{}
 	writeError error
@@ -104,9 +110,10 @@ type recording struct {
 func startRecording(ctx context.Context, config Config, room string) (_ *recording, err error) {
 	r := &recording{
 		config: config, room: room, inbox: newInbox(), logger: config.Logger.With("room", room),
-		stop: make(chan string, 1), written: make(chan struct{}),
+		stop: make(chan string, 1), written: make(chan struct{}), successorJoined: make(chan struct{}, 1),
 	}
 	clientConfig := r.inbox.bindCallbacks(client.Config{URLs: config.URLs})
+	clientConfig.OnEvent = r.handleEvent
 	clientConfig.VideoPreferences = &protocol.Preferences{Default: protocol.VideoPreference{MaxHeight: config.VideoHeight}}
 	clientConfig.Token, err = config.Signer.Sign(auth.Claims{
 		Room: room, Identity: getIdentity(), Kind: protocol.ParticipantRecorder, Grants: auth.Grants{Subscribe: true}, ExpiresAt: time.Now().Add(tokenLifetime),
@@ -127,12 +134,21 @@ func startRecording(ctx context.Context, config Config, room string) (_ *recordi
 	return r, nil
 }
 
+func (r *recording) handleEvent(event protocol.Event) {
+	if r.inbox.addEvent(event); event.Succession == protocol.SuccessionStarted {
+		select {
+		case r.successorJoined <- struct{}{}:
+		default:
+		}
+	}
+}
+
 // writePart is the only function of r that waits for the disk.
 func (r *recording) writePart(joinedAt time.Duration) error {
 	info := r.session.Room()
 	started := archive.Entry{
 		Type: archive.EntryStarted, Time: r.inbox.startedAt.Add(joinedAt), Room: r.room,
-		LessonStartedAt: time.UnixMilli(info.StartedAtUnixMs), Participants: r.session.Participants(), Attributes: info.Attributes,
+		LessonStartedAt: time.UnixMilli(info.StartedAtUnixMs), Participants: r.session.Participants(), Attributes: info.Attributes, Groups: info.Groups,
 	}
 	directory := archive.BuildLessonPath(r.config.OutputDirectory, r.room, started.LessonStartedAt)
 	part, err := archive.CreatePart(directory, started, r.config.CreateFile)
@@ -154,7 +170,7 @@ func (r *recording) waitForEnd(ctx context.Context) error {
 	defer r.session.Close()
 	var writeError, sessionError error
 	select {
-	case <-ctx.Done():
+	case <-r.watchShutdown(ctx):
 		writeError = r.stopWriter(reasonShutdown)
 	case <-r.session.Done():
 		sessionError = r.session.Err()
@@ -177,6 +193,26 @@ func (r *recording) waitForEnd(ctx context.Context) error {
 	reportError := r.session.FailRecording(ctx, protocol.RecordingFailure{Cause: failure.Cause, Detail: failure.Err.Error()})
 	r.logger.Error("recording failed", "cause", failure.Cause, "error", failure.Err, "is_reported", reportError == nil)
 	return failure
+}
+
+// watchShutdown returns a channel that is closed once ctx has ended, and a successor has taken over or none has come.
+func (r *recording) watchShutdown(ctx context.Context) <-chan struct{} {
+	mayStop := make(chan struct{})
+	go func() {
+		select {
+		case <-ctx.Done():
+		case <-r.written:
+			return
+		}
+		defer close(mayStop)
+		r.session.RequestSuccessor() // Without its commit no successor joins, which the timeout covers.
+		select {
+		case <-r.successorJoined:
+			time.Sleep(overlapDuration)
+		case <-time.After(successorTimeout):
+		}
+	}()
+	return mayStop
 }
 
 // stopWriter waits until the part is complete.

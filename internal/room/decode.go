@@ -126,6 +126,7 @@ func decodeEvent(stored *roompb.Event) *protocol.Event {
 		IsHidden:      stored.Hidden,
 		Attributes:    convertOptional(stored.Attributes, decodeAttributeChange),
 		IsRecording:   stored.Recording,
+		Succession:    protocol.Succession(stored.Succession),
 		GroupChanges:  convertAll(stored.GroupChanges, decodeGroupChange),
 	}
 	if stored.Track != nil {
@@ -144,6 +145,7 @@ func decodeParticipant(stored *roompb.Participant) *protocol.Participant {
 		AutoSubscribe: stored.GetAutoSubscribe(),
 
 		Kind:               protocol.ParticipantKind(stored.GetKind()),
+		Succession:         protocol.Succession(stored.GetSuccession()),
 		Attributes:         stored.GetAttributes(),
 		AttributeSequences: stored.GetAttributeSequences(),
 	}

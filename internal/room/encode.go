@@ -120,6 +120,7 @@ func encodeEvent(event *protocol.Event) *roompb.Event {
 		Hidden:        event.IsHidden,
 		Attributes:    convertOptional(event.Attributes, encodeAttributeChange),
 		Recording:     event.IsRecording,
+		Succession:    string(event.Succession),
 		GroupChanges:  convertAll(event.GroupChanges, encodeGroupChange),
 	}
 	if event.Track != nil {
@@ -139,6 +140,7 @@ func encodeParticipant(participant *protocol.Participant) *roompb.Participant {
 		AutoSubscribe: participant.AutoSubscribe,
 
 		Kind:               string(participant.Kind),
+		Succession:         string(participant.Succession),
 		Attributes:         participant.Attributes,
 		AttributeSequences: participant.AttributeSequences,
 	}

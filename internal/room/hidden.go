@@ -53,14 +53,11 @@ func (s State) checkCapacity(claims auth.Claims) *protocol.Error {
 	}
 }
 
-// endDisplacedSessions ends the sessions that a join with claims displaces, but that protocol.EventReplaced cannot
-// end: that event has one audience and one identity.
-func (b *BatchBuilder) endDisplacedSessions(claims auth.Claims) {
+// endSessionOfOtherKind ends a session that a join with claims displaces, but that protocol.EventReplaced cannot
+// end, because that event has one audience.
+func (b *BatchBuilder) endSessionOfOtherKind(claims auth.Claims) {
 	if previous, found := b.State.FindParticipant(claims.Identity); found && previous.Kind != claims.Kind {
 		b.appendEvent(protocol.Event{Type: protocol.EventLeft, Identity: claims.Identity, Reason: protocol.CodeSessionReplaced}, nil)
-	}
-	if recorder, found := b.State.findRecorder(); found && claims.Kind == protocol.ParticipantRecorder && recorder.Identity != claims.Identity {
-		b.appendEvent(protocol.Event{Type: protocol.EventLeft, Identity: recorder.Identity, Reason: protocol.CodeSessionReplaced}, nil)
 	}
 }
 

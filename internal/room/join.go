@@ -19,7 +19,12 @@ func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.J
 		b.appendRecord(Record{Refusal: b.newRefusal(hash, claims, *err)})
 		return false
 	}
-	b.endDisplacedSessions(claims)
+	b.endSessionOfOtherKind(claims)
+	var succession protocol.Succession
+	var predecessor string
+	if claims.Kind == protocol.ParticipantRecorder {
+		succession, predecessor = b.prepareRecorderJoin(claims.Identity)
+	}
 	event := protocol.Event{Type: protocol.EventJoined, Identity: claims.Identity, Participant: &protocol.Participant{
 		Identity:      claims.Identity,
 		SessionID:     hash.DeriveSessionID(),
@@ -27,6 +32,7 @@ func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.J
 		Presence:      protocol.PresenceConnected,
 		Tracks:        convertAll(convertAll(join.Tracks, b.State.resolveCodec), restriction.applyMutes),
 		Kind:          claims.Kind,
+		Succession:    succession,
 		Attributes:    roster.MergeAttributes(nil, claims.Attributes),
 		AutoSubscribe: join.AutoSubscribe && grants.Subscribe,
 	}}
@@ -38,6 +44,9 @@ func (b *BatchBuilder) Join(hash SecretHash, claims auth.Claims, join protocol.J
 		TokenIssuedAt: roundToStored(claims.IssuedAt), JoinedAt: b.Batch.Time, RequestedAutoSubscribe: join.AutoSubscribe,
 		RequestsRecording: claims.Record,
 	})
+	if predecessor != "" {
+		b.appendEvent(protocol.Event{Type: protocol.EventSuccession, Identity: predecessor, Succession: protocol.SuccessionStarted}, nil)
+	}
 	b.announceRecording()
 	return true
 }

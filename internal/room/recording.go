@@ -1,6 +1,7 @@
 package room
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
@@ -16,7 +17,7 @@ type RecordingChoice struct {
 	ExpiresAt time.Time
 }
 
-// PendingRecording describes a room that has participants, asks to be recorded, and has no connected recorder.
+// PendingRecording describes a room that has participants, asks to be recorded, and accepts a recorder.
 type PendingRecording struct {
 	Instance int64
 	// StartedAt is protocol.RoomInfo.StartedAtUnixMs, and Since the time of the batch that wrote this value.
@@ -32,20 +33,12 @@ func (s State) IsRecordingRequested() bool {
 	return s.hasRecordingToken
 }
 
-func (s State) findRecorder() (recorder protocol.Participant, found bool) {
-	for recorder := range s.ParticipantsOfKind(protocol.ParticipantRecorder) {
-		return recorder, true
-	}
-	return recorder, false
-}
-
-// checkRecorder returns the refusal of a recorder's join. A recorder that is reconnecting may have lost its power, so
-// the join replaces it.
+// checkRecorder returns the refusal of a recorder's join.
 func (s State) checkRecorder() *protocol.Error {
 	if s.recordingChoice != nil && !s.recordingChoice.IsEnabled {
 		return protocol.Errorf(protocol.CodeRecordingStopped, "the backend has stopped the recording of the room")
 	}
-	if recorder, _ := s.findRecorder(); recorder.Presence == protocol.PresenceConnected {
+	if !s.acceptsRecorder() {
 		return protocol.Errorf(protocol.CodeRecorderPresent, "room has a connected recorder")
 	}
 	return nil
@@ -54,14 +47,17 @@ func (s State) checkRecorder() *protocol.Error {
 // chooseRecording decides ModerationStartRecording and ModerationStopRecording.
 func (b *BatchBuilder) chooseRecording(isEnabled bool) {
 	b.appendRecord(Record{RecordingChoice: &RecordingChoice{IsEnabled: isEnabled, ExpiresAt: b.Batch.Time.Add(auth.MaxTokenLifetime)}})
-	if recorder, found := b.State.findRecorder(); found && !isEnabled {
+	if isEnabled {
+		return
+	}
+	for _, recorder := range b.State.listRecorders() {
 		b.removeParticipant(recorder.Identity, protocol.CodeRecordingStopped)
 	}
 }
 
 // announceRecording follows every join and leave, in the same batch, so that no recorder receives media unannounced.
 func (b *BatchBuilder) announceRecording() {
-	if _, hasRecorder := b.State.findRecorder(); hasRecorder != b.State.Room.IsRecording {
+	if hasRecorder := len(b.State.listRecorders()) > 0; hasRecorder != b.State.Room.IsRecording {
 		b.appendEvent(protocol.Event{Type: protocol.EventRecording, IsRecording: hasRecorder}, nil)
 	}
 }
@@ -87,14 +83,11 @@ func (s *State) forgetExpiredRecordingChoice(now time.Time) {
 
 // getPendingRecording returns the room's entry without Since, or the zero value if it has none.
 func (s State) getPendingRecording() PendingRecording {
-	if s.IsEmpty() || !s.IsRecordingRequested() {
+	if s.IsEmpty() || !s.IsRecordingRequested() || !s.acceptsRecorder() {
 		return PendingRecording{}
 	}
-	recorder, hasRecorder := s.findRecorder()
-	if recorder.Presence == protocol.PresenceConnected {
-		return PendingRecording{}
-	}
-	return PendingRecording{Instance: s.Instance, StartedAt: decodeTime(s.Room.StartedAtUnixMs), IsRecorderReconnecting: hasRecorder}
+	isReconnecting := slices.ContainsFunc(s.listRecorders(), func(recorder protocol.Participant) bool { return recorder.Presence != protocol.PresenceConnected })
+	return PendingRecording{Instance: s.Instance, StartedAt: decodeTime(s.Room.StartedAtUnixMs), IsRecorderReconnecting: isReconnecting}
 }
 
 // UpdatePendingRecording makes commit, which saves the batch that follows previous, update the store's index of pending recordings.

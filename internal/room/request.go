@@ -10,6 +10,8 @@ var eventTypeByAction = map[protocol.Action]protocol.EventType{
 	protocol.ActionSubscribe:   protocol.EventSubscribed,
 	protocol.ActionUnsubscribe: protocol.EventUnsubscribed,
 	protocol.ActionLeave:       protocol.EventLeft,
+
+	protocol.ActionRequestSuccessor: protocol.EventSuccession,
 }
 
 // Request accepts or rejects a valid request. It decides nothing if the session has ended or the
@@ -38,6 +40,8 @@ func (b *BatchBuilder) Request(hash SecretHash, request protocol.Request) (outco
 		event.Reason = protocol.CodeSessionLeft
 		b.appendLeave(event, request.Failure)
 		return outcome, true
+	case protocol.ActionRequestSuccessor:
+		event.Succession = protocol.SuccessionRequested
 	case protocol.ActionUnmute:
 		event.TrackID = request.TrackID
 		b.liftMute(request.TrackID)
@@ -82,6 +86,10 @@ func (b *BatchBuilder) checkRequest(session *Session, request protocol.Request) 
 		restriction, _ := b.State.findRestriction(publisher)
 		if mute, _ := restriction.findMute(track.Kind); request.Action == protocol.ActionUnmute && request.Sequence < mute.Sequence {
 			return protocol.Errorf(protocol.CodeMutedByModerator, "unmute predates the mute at event %d", mute.Sequence)
+		}
+	case protocol.ActionRequestSuccessor:
+		if participant, _ := b.State.FindParticipant(session.Identity); participant.Kind != protocol.ParticipantRecorder {
+			return protocol.Errorf(protocol.CodePermissionDenied, "only a recorder has a successor")
 		}
 	case protocol.ActionSubscribe, protocol.ActionUnsubscribe:
 		if !session.Grants.Subscribe {

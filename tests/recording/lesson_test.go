@@ -172,4 +172,8 @@ func TestRecorderOfOneRoomWaitsForItsLessonAndExits(t *testing.T) {
 	require.Equal(t, []string{"shutdown", "room_empty"}, reasons)
 	require.Empty(t, c.listFailures(room))
 	c.decodeTrack(directory, tutor.camera.ID())
+	require.True(t, lesson[1].Entries[0].Time.Before(lesson[0].SavedUntil), "the second recorder joined after the first had stopped")
+	for _, gap := range filterEntries(lesson.MergeTimelines(), archive.EntryGap) {
+		require.False(t, gap.Reason == archive.GapNotRecorded && gap.Time.After(lesson[0].Entries[0].Time), "%+v", gap)
+	}
 }

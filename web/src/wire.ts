@@ -203,6 +203,7 @@ export interface RoomEventFields {
   message?: MessageInfo;
   attributes?: AttributeChange;
   recording?: boolean;
+  succession?: Succession;
   group_changes?: GroupChange[];
   track_id?: string;
 }
@@ -295,7 +296,7 @@ export interface Offer {
   tracks?: Record<string, string>;
 }
 
-export type Action = "enter_group" | "leave" | "mute" | "publish" | "send" | "set_attributes" | "subscribe" | "unmute" | "unpublish" | "unsubscribe";
+export type Action = "enter_group" | "leave" | "mute" | "publish" | "request_successor" | "send" | "set_attributes" | "subscribe" | "unmute" | "unpublish" | "unsubscribe";
 
 export interface TrackInfo {
   id: string;
@@ -359,6 +360,7 @@ export interface ParticipantInfo {
   name?: string;
   presence: Presence;
   kind?: ParticipantKind;
+  succession?: Succession;
   attributes?: AttributeValues;
   attribute_sequences?: Record<string, number>;
   tracks?: TrackInfo[];
@@ -379,13 +381,15 @@ export interface ICEServer {
   credential: string;
 }
 
-export type EventType = "attributes" | "codec_fallback" | "grants_changed" | "groups" | "joined" | "left" | "message" | "moderator_muted" | "muted" | "presence" | "published" | "recording" | "replaced" | "skipped" | "subscribed" | "unmuted" | "unpublished" | "unsubscribed";
+export type EventType = "attributes" | "codec_fallback" | "grants_changed" | "groups" | "joined" | "left" | "message" | "moderator_muted" | "muted" | "presence" | "published" | "recording" | "replaced" | "skipped" | "subscribed" | "succession" | "unmuted" | "unpublished" | "unsubscribed";
 
 export type ErrorCode = string;
 
 export type Presence = "connected" | "reconnecting";
 
 export type TrackKind = "audio" | "screen" | "screen_audio" | "video";
+
+export type Succession = "requested" | "started" | "successor";
 
 export interface GroupChange {
   identity: string;

@@ -139,17 +139,35 @@ func (l Lesson) GetEnd() time.Time {
 	return slices.MaxFunc(l, func(first, second SavedPart) int { return first.SavedUntil.Compare(second.SavedUntil) }).SavedUntil
 }
 
-// MergeTimelines returns the entries of all parts by time. Its not_recorded gaps are the times that none of the
+// overlapMargin precedes the end of a part that another one continues. A part's last frames can be incomplete.
+const overlapMargin = 500 * time.Millisecond
+
+// GetTransitionTime returns the time from which the part at index takes the place of the earlier ones. That is the zero
+// time if none overlaps it.
+func (l Lesson) GetTransitionTime(index int) time.Time {
+	if index == 0 || !l[:index].GetEnd().After(l[index].Entries[0].Time) {
+		return time.Time{}
+	}
+	return slices.MaxFunc([]time.Time{l[index].Entries[0].Time, l[:index].GetEnd().Add(-overlapMargin)}, time.Time.Compare)
+}
+
+// MergeTimelines returns the entries of all parts by time, with one copy of each event. Its not_recorded gaps are the times that none of the
 // parts covers, whichever of them each recorder could see.
 func (l Lesson) MergeTimelines() (entries []Entry) {
 	coveredUntil := l[0].Entries[0].LessonStartedAt
-	for _, part := range l {
+	var lastSequence uint64
+	for index, part := range l {
 		if startedAt := part.Entries[0].Time; coveredUntil.Before(startedAt) {
 			entries = append(entries, Entry{Type: EntryGap, Time: coveredUntil, End: startedAt, Reason: GapNotRecorded})
 		}
+		transitionTime, earlierSequence := l.GetTransitionTime(index), lastSequence
 		for _, entry := range part.Entries {
-			if entry.Type != EntryGap || entry.Reason != GapNotRecorded {
+			switch {
+			case entry.Type == EntryGap && (entry.Reason == GapNotRecorded || entry.End.Before(transitionTime)):
+			case entry.Event == nil:
 				entries = append(entries, entry)
+			case transitionTime.IsZero() || entry.Event.Sequence > earlierSequence:
+				entries, lastSequence = append(entries, entry), entry.Event.Sequence
 			}
 		}
 		if part.SavedUntil.After(coveredUntil) {

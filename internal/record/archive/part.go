@@ -39,12 +39,12 @@ type Part struct {
 }
 
 // CreatePart adds a part to lessonDirectory. started is its first entry. A gap follows it, from the end of what the
-// directory already has of the lesson.
+// directory already has of the lesson, unless another recorder was still running.
 func CreatePart(lessonDirectory string, started Entry, createFile CreateFunc) (_ *Part, err error) {
 	name := started.Time.UTC().Format(directoryTimeLayout) + "-" + strings.ToLower(rand.Text()[:partSuffixLength])
 	p := &Part{directory: filepath.Join(lessonDirectory, name), createFile: createFile, hasNewFile: true}
 	p.AddEntry(started)
-	if gapStart := findLatestProgress(lessonDirectory, started.LessonStartedAt); gapStart.Before(started.Time) {
+	if gapStart := findLatestProgress(lessonDirectory, started.LessonStartedAt); gapStart.Before(started.Time) && !started.isSuccessor() {
 		p.AddEntry(Entry{Type: EntryGap, Time: gapStart, End: started.Time, Reason: GapNotRecorded})
 	}
 	if err := MakeDirectory(p.directory); err != nil {

@@ -46,6 +46,7 @@ type Entry struct {
 	LessonStartedAt time.Time              `json:"lesson_started_at,omitzero"` // started
 	Participants    []protocol.Participant `json:"participants,omitempty"`     // started
 	Attributes      protocol.Attributes    `json:"attributes,omitempty"`       // started
+	Groups          protocol.Groups        `json:"groups,omitempty"`           // started
 	Event           *protocol.Event        `json:"event,omitzero"`             // event
 	// File is a name in the part's directory. The Time of its file_started entry is time 0 of the file.
 	File     string             `json:"file,omitempty"`     // file_started, file_ended
@@ -56,6 +57,13 @@ type Entry struct {
 	// End is zero if it is unknown.
 	End    time.Time `json:"end,omitzero"`     // gap
 	Reason string    `json:"reason,omitempty"` // gap, stopped
+}
+
+// isSuccessor reports whether the recorder of a started entry has joined while its predecessor was still recording.
+func (e *Entry) isSuccessor() bool {
+	return slices.ContainsFunc(e.Participants, func(participant protocol.Participant) bool {
+		return participant.Succession == protocol.SuccessionSuccessor
+	})
 }
 
 // ReadMuteChange returns the state that event gives a track of identity, if it mutes or unmutes that.

@@ -21,19 +21,38 @@ type clip struct {
 	span interval
 	// mutes last until the first frame after their unmute. They can exceed span.
 	mutes []interval
+	// omissions are the times that another part has, or at which the clip is in another breakout group than the video.
+	omissions []interval
 }
 
-// listClips returns the files of lesson by their start. Time 0 is origin.
-func listClips(lesson archive.Lesson, origin time.Time) (clips []clip) {
-	for _, part := range lesson {
+// listClips returns the files of lesson that the video uses, by their start. Time 0 is origin.
+func listClips(lesson archive.Lesson, origin time.Time, shown audience) (clips []clip) {
+	for partIndex, part := range lesson {
 		for index, entry := range part.Entries {
-			if entry.Type == archive.EntryFileStarted {
-				clips = append(clips, readClip(part, index, origin))
+			if entry.Type != archive.EntryFileStarted {
+				continue
+			}
+			c := readClip(part, index, origin)
+			if c.omissions = slices.Concat(listOverlaps(lesson, partIndex, origin), shown.listExcludedTimes(c.Identity)); len(c.omissions) == 0 || len(c.listIncludedTimes()) > 0 {
+				clips = append(clips, c)
 			}
 		}
 	}
 	slices.SortStableFunc(clips, func(first, second clip) int { return cmp.Compare(first.span.start, second.span.start) })
 	return clips
+}
+
+// listOverlaps returns the times at which the video takes its media from another part than the one at index.
+func listOverlaps(lesson archive.Lesson, index int, origin time.Time) (times []interval) {
+	if start := lesson.GetTransitionTime(index); !start.IsZero() {
+		times = append(times, interval{0, start.Sub(origin)})
+	}
+	for later := index + 1; later < len(lesson); later++ {
+		if end := lesson.GetTransitionTime(later); !end.IsZero() && lesson[later].SavedUntil.After(end) {
+			times = append(times, interval{end.Sub(origin), lesson[later].SavedUntil.Sub(origin)})
+		}
+	}
+	return times
 }
 
 // readClip reads all of the part's events, because those of a file's first second precede its file_started entry.
@@ -57,7 +76,13 @@ func readClip(part archive.SavedPart, entryIndex int, origin time.Time) clip {
 }
 
 // listVisibleTimes returns the times at which c shows a picture. Its last frame stays during a gap, but not during a mute.
-func (c *clip) listVisibleTimes() []interval { return subtractIntervals([]interval{c.span}, c.mutes) }
+func (c *clip) listVisibleTimes() []interval {
+	return subtractIntervals(c.listIncludedTimes(), c.mutes)
+}
+
+func (c *clip) listIncludedTimes() []interval {
+	return subtractIntervals([]interval{c.span}, c.omissions)
+}
 
 // subtractIntervals returns the times of included that are in none of excluded.
 func subtractIntervals(included, excluded []interval) []interval {

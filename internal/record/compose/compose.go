@@ -42,6 +42,9 @@ type Config struct {
 	// OutputPath ends with .mp4 or .webm, and must not exist.
 	OutputPath string
 	Height     int
+	// While the room has breakout groups, the video has what one of them received: that of the identity Follow, or else Group
+	// while it has a member, or else the main one. At most one of the two is set.
+	Follow, Group string
 	// FFmpeg is a path, or a name in $PATH.
 	FFmpeg string
 	// Log gets ffmpeg's errors, and a line for each file that is left out.
@@ -68,7 +71,11 @@ func WriteVideo(ctx context.Context, config Config) ([]TimelineEntry, error) {
 		return nil, err
 	}
 	origin := findOrigin(lesson)
-	clips := slices.DeleteFunc(listClips(lesson, origin), func(c clip) bool { return isMissing(c.path, config.Log) })
+	timeline, shown, err := buildTimeline(config, lesson, origin)
+	if err != nil {
+		return nil, err
+	}
+	clips := slices.DeleteFunc(listClips(lesson, origin, shown), func(c clip) bool { return isMissing(c.path, config.Log) })
 	if len(clips) == 0 || len(clips) > MaxFileCount {
 		return nil, fmt.Errorf("the lesson has %d media files, expected 1 to %d", len(clips), MaxFileCount)
 	}
@@ -79,10 +86,6 @@ func WriteVideo(ctx context.Context, config Config) ([]TimelineEntry, error) {
 	}
 	defer os.RemoveAll(workDirectory)
 	j := job{config, workDirectory, newGraph(clips, config.Height, max(lesson.GetEnd().Sub(origin), time.Second))}
-	var timeline []TimelineEntry
-	for _, entry := range lesson.MergeTimelines() {
-		timeline = append(timeline, TimelineEntry{float64(entry.Time.Sub(origin).Milliseconds()) / 1000, entry})
-	}
 	if err = j.encodeVideo(ctx, listNames(lesson)); err != nil && j.dropUndecodableClips(ctx) {
 		err = j.encodeVideo(ctx, listNames(lesson))
 	}
@@ -90,6 +93,23 @@ func WriteVideo(ctx context.Context, config Config) ([]TimelineEntry, error) {
 		return nil, err
 	}
 	return timeline, j.publishOutputs(timeline)
+}
+
+// buildTimeline returns the video's timeline, which has no message of another group than the shown one.
+func buildTimeline(config Config, lesson archive.Lesson, origin time.Time) (timeline []TimelineEntry, shown audience, err error) {
+	if _, hasJoined := listNames(lesson)[config.Follow]; config.Follow != "" && !hasJoined {
+		return nil, nil, fmt.Errorf("the lesson has no participant with the identity %.80q", config.Follow)
+	}
+	for _, entry := range lesson.MergeTimelines() {
+		timeline = append(timeline, TimelineEntry{float64(entry.Time.Sub(origin).Milliseconds()) / 1000, entry})
+	}
+	if shown, err = newAudience(config, timeline); err != nil {
+		return nil, nil, err
+	}
+	if names := shown.listGroups(); len(names) > 0 && config.Follow == "" && config.Group == "" {
+		_, _ = fmt.Fprintf(config.Log, "the video has the main group; compose the breakout groups %q with --group or --follow\n", names)
+	}
+	return slices.DeleteFunc(timeline, shown.excludesEntry), shown, nil
 }
 
 // resolvePaths checks c, and makes its paths absolute.

@@ -150,7 +150,7 @@ func (g *graph) addNames(current layout) {
 		var spans []interval
 		for _, c := range g.clips {
 			if c.Kind == protocol.KindVideo && c.Identity == g.identities[index] {
-				spans = append(spans, c.span)
+				spans = append(spans, c.listIncludedTimes()...)
 			}
 		}
 		if times := intersectIntervals(current.times, spans); len(times) > 0 {
@@ -168,11 +168,23 @@ func (g *graph) addAudio() {
 	inputs := []string{"[silence]"}
 	for index, c := range g.clips {
 		if !c.Kind.IsVideo() {
-			g.addChain("[%d:a]aresample=async=1:min_hard_comp=0.015,adelay=%d:all=1[sound%[1]d]", index, c.span.start.Milliseconds())
+			g.addChain("[%d:a]aresample=async=1:min_hard_comp=0.015%s,adelay=%d:all=1[sound%[1]d]", index, formatOmissionFilter(c), c.span.start.Milliseconds())
 			inputs = append(inputs, fmt.Sprintf("[sound%d]", index))
 		}
 	}
 	g.addChain("%samix=inputs=%d:duration=first:normalize=0[audio]", strings.Join(inputs, ""), len(inputs))
+}
+
+// formatOmissionFilter returns the filter that silences the omissions of c, in the time of its file, or "" if it has none.
+func formatOmissionFilter(c clip) string {
+	times := intersectIntervals([]interval{c.span}, c.omissions)
+	if len(times) == 0 {
+		return ""
+	}
+	for index, omitted := range times {
+		times[index] = interval{omitted.start - c.span.start, omitted.end - c.span.start}
+	}
+	return fmt.Sprintf(",volume=0:enable='%s'", formatCondition(times))
 }
 
 // formatCondition returns an expression that holds at times. It is a balanced tree, because ffmpeg evaluates it recursively.

@@ -268,6 +268,7 @@ type Event struct {
 	Attributes    *AttributeChange `protobuf:"bytes,32,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	Recording     bool             `protobuf:"varint,33,opt,name=recording,proto3" json:"recording,omitempty"`
 	GroupChanges  []*GroupChange   `protobuf:"bytes,34,rep,name=group_changes,json=groupChanges,proto3" json:"group_changes,omitempty"`
+	Succession    string           `protobuf:"bytes,35,opt,name=succession,proto3" json:"succession,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -419,6 +420,13 @@ func (x *Event) GetGroupChanges() []*GroupChange {
 		return x.GroupChanges
 	}
 	return nil
+}
+
+func (x *Event) GetSuccession() string {
+	if x != nil {
+		return x.Succession
+	}
+	return ""
 }
 
 type GroupChange struct {
@@ -1001,6 +1009,7 @@ type Participant struct {
 	Kind               string            `protobuf:"bytes,30,opt,name=kind,proto3" json:"kind,omitempty"`
 	Attributes         map[string]string `protobuf:"bytes,31,rep,name=attributes,proto3" json:"attributes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	AttributeSequences map[string]uint64 `protobuf:"bytes,32,rep,name=attribute_sequences,json=attributeSequences,proto3" json:"attribute_sequences,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Succession         string            `protobuf:"bytes,33,opt,name=succession,proto3" json:"succession,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -1096,6 +1105,13 @@ func (x *Participant) GetAttributeSequences() map[string]uint64 {
 		return x.AttributeSequences
 	}
 	return nil
+}
+
+func (x *Participant) GetSuccession() string {
+	if x != nil {
+		return x.Succession
+	}
+	return ""
 }
 
 type Track struct {
@@ -2734,7 +2750,7 @@ const file_room_proto_rawDesc = "" +
 	"\x18messages_deleted_through\x18\x1f \x01(\x04R\x16messagesDeletedThrough\x12;\n" +
 	"\x0fmessage_receipt\x18  \x01(\v2\x12.rsfu.room.ReceiptR\x0emessageReceipt\x12E\n" +
 	"\x10recording_choice\x18! \x01(\v2\x1a.rsfu.room.RecordingChoiceR\x0frecordingChoice\x125\n" +
-	"\aquality\x18\" \x01(\v2\x1b.rsfu.room.QualitySummariesR\aquality\"\xe8\x04\n" +
+	"\aquality\x18\" \x01(\v2\x1b.rsfu.room.QualitySummariesR\aquality\"\x88\x05\n" +
 	"\x05Event\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
 	"\x04type\x18\x02 \x01(\tR\x04type\x12\x1a\n" +
@@ -2756,7 +2772,10 @@ const file_room_proto_rawDesc = "" +
 	"attributes\x18  \x01(\v2\x1a.rsfu.room.AttributeChangeR\n" +
 	"attributes\x12\x1c\n" +
 	"\trecording\x18! \x01(\bR\trecording\x12;\n" +
-	"\rgroup_changes\x18\" \x03(\v2\x16.rsfu.room.GroupChangeR\fgroupChanges\"f\n" +
+	"\rgroup_changes\x18\" \x03(\v2\x16.rsfu.room.GroupChangeR\fgroupChanges\x12\x1e\n" +
+	"\n" +
+	"succession\x18# \x01(\tR\n" +
+	"succession\"f\n" +
 	"\vGroupChange\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x14\n" +
 	"\x05group\x18\x02 \x01(\tR\x05group\x12%\n" +
@@ -2814,7 +2833,7 @@ const file_room_proto_rawDesc = "" +
 	"\fQualityEntry\x12\x1f\n" +
 	"\vsession_key\x18\x01 \x01(\x06R\n" +
 	"sessionKey\x12\x18\n" +
-	"\asummary\x18\x02 \x03(\x04R\asummary\"\x8c\x04\n" +
+	"\asummary\x18\x02 \x03(\x04R\asummary\"\xac\x04\n" +
 	"\vParticipant\x12\x1a\n" +
 	"\bidentity\x18\x01 \x01(\tR\bidentity\x12\x1d\n" +
 	"\n" +
@@ -2827,7 +2846,10 @@ const file_room_proto_rawDesc = "" +
 	"\n" +
 	"attributes\x18\x1f \x03(\v2&.rsfu.room.Participant.AttributesEntryR\n" +
 	"attributes\x12_\n" +
-	"\x13attribute_sequences\x18  \x03(\v2..rsfu.room.Participant.AttributeSequencesEntryR\x12attributeSequences\x1a=\n" +
+	"\x13attribute_sequences\x18  \x03(\v2..rsfu.room.Participant.AttributeSequencesEntryR\x12attributeSequences\x12\x1e\n" +
+	"\n" +
+	"succession\x18! \x01(\tR\n" +
+	"succession\x1a=\n" +
 	"\x0fAttributesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1aE\n" +

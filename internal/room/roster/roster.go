@@ -197,6 +197,8 @@ func updateParticipant(participant *protocol.Participant, event protocol.Event) 
 	switch event.Type {
 	case protocol.EventPresence:
 		participant.Presence = event.Presence
+	case protocol.EventSuccession:
+		participant.Succession = event.Succession
 	case protocol.EventPublished:
 		if event.Track == nil {
 			return false

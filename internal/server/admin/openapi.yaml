@@ -484,6 +484,7 @@ components:
         presence: {type: string, enum: [connected, reconnecting]}
         kind: {type: string, enum: [hidden, recorder], description: Absent for a visible participant.}
         attributes: {$ref: "#/components/schemas/Attributes"}
+        succession: {type: string, enum: [requested, started, successor], description: The state of a recorder in a planned change of recorders.}
         attribute_sequences: {type: object, additionalProperties: {type: integer, format: int64}, description: "The event that gave each attribute its value, unless the token did."}
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         auto_subscribe: {type: boolean, default: false}

@@ -9,7 +9,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// PendingRecording is a room that has participants, asks to be recorded, and has no connected recorder.
+// PendingRecording is a room that has participants, asks to be recorded, and has no connected recorder that stays.
 type PendingRecording struct {
 	Room     string `json:"room"`
 	Instance int64  `json:"instance"`

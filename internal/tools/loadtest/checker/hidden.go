@@ -46,14 +46,17 @@ func (r *room) checkNoHiddenReceived(c *client) {
 
 // checkAuditedRecorders requires the mark exactly while the store has a recorder, and a visible participant beside a hidden one.
 func (r *room) checkAuditedRecorders() {
-	audit, recorderCount := r.audit.Audit, 0
+	audit, recorderCount, departingCount := r.audit.Audit, 0, 0
 	for _, participant := range audit.Participants {
 		if participant.Kind == protocol.ParticipantRecorder {
 			r.countCase(checkHidden)
 			recorderCount++
+			if participant.Succession == protocol.SuccessionStarted {
+				departingCount++
+			}
 		}
 	}
-	if recorderCount > 1 || audit.Room.IsRecording != (recorderCount == 1) {
+	if recorderCount > 1+min(departingCount, 1) || audit.Room.IsRecording != (recorderCount > 0) {
 		r.reportViolation(checkHidden, nil, evidence{r.audit}, "the store has %d recorders, and the recording mark is %t", recorderCount, audit.Room.IsRecording)
 	}
 	if len(audit.Participants) > 0 && len(removeHidden(audit.Participants)) == 0 {
