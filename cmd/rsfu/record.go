@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/url"
 	"os"
+	"time"
 
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/platform/config"
@@ -28,6 +29,8 @@ type recordCommand struct {
 	CAFile          string   `name:"ca-file" env:"RSFU_CA_FILE" placeholder:"FILE" help:"PEM certificates that verify the admin API. Default: the system's."`
 	VideoHeight     uint16   `default:"360" placeholder:"ROWS" help:"Record each camera's smallest layer with at least this many rows, or with 0 its largest. Publishers then encode that layer. Default: 360."`
 	MaxRooms        int      `default:"200" help:"Number of rooms that this recorder takes at a time."`
+	// With the overlap of 3 s, the default is below the 10 s after which Docker kills a container.
+	SuccessorTimeout time.Duration `default:"4s" help:"After SIGTERM, how long to wait for another recorder to join, so that the two overlap. 0 stops at once."`
 }
 
 func (c *recordCommand) Validate() error {
@@ -65,7 +68,7 @@ func (c *recordCommand) Run(ctx context.Context) error {
 	}
 	defer restoreStandardError()
 	recorderConfig := record.Config{
-		URLs: c.URLs, Signer: signer, OutputDirectory: c.OutputDirectory, VideoHeight: c.VideoHeight,
+		URLs: c.URLs, Signer: signer, OutputDirectory: c.OutputDirectory, VideoHeight: c.VideoHeight, SuccessorTimeout: c.SuccessorTimeout,
 		CreateFile: archive.CreateFile, Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if c.Room != "" {

@@ -27,10 +27,8 @@ const (
 	tokenLifetime = time.Minute
 	joinTimeout   = 15 * time.Second
 	leaveTimeout  = 5 * time.Second
-	// A recorder that is asked to exit waits up to successorTimeout for another one to join. It then records for
-	// overlapDuration more, in which that one negotiates and gets its keyframes. Together they are below the 10 s after which Docker kills.
-	successorTimeout = 4 * time.Second
-	overlapDuration  = 3 * time.Second
+	// overlapDuration follows the join of a successor, which negotiates and gets its keyframes in that time.
+	overlapDuration = 3 * time.Second
 	// reasonShutdown is the reason of a stopped entry if the recorder was asked to exit.
 	reasonShutdown = "shutdown"
 )
@@ -86,8 +84,10 @@ type Config struct {
 	OutputDirectory string
 	// VideoHeight is the protocol.VideoPreference.MaxHeight of every video.
 	VideoHeight uint16
-	CreateFile  archive.CreateFunc
-	Logger      *slog.Logger
+	// SuccessorTimeout is how long a recorder that is asked to exit waits for another one to join. With 0 it asks for none.
+	SuccessorTimeout time.Duration
+	CreateFile       archive.CreateFunc
+	Logger           *slog.Logger
 }
 
 // recording is one session, and the part that it writes.
@@ -205,11 +205,14 @@ func (r *recording) watchShutdown(ctx context.Context) <-chan struct{} {
 			return
 		}
 		defer close(mayStop)
+		if r.config.SuccessorTimeout <= 0 {
+			return
+		}
 		r.session.RequestSuccessor() // Without its commit no successor joins, which the timeout covers.
 		select {
 		case <-r.successorJoined:
 			time.Sleep(overlapDuration)
-		case <-time.After(successorTimeout):
+		case <-time.After(r.config.SuccessorTimeout):
 		}
 	}()
 	return mayStop

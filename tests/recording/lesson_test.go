@@ -152,7 +152,7 @@ func requireComposes(t *testing.T, directory string, lesson archive.Lesson) {
 func TestRecorderOfOneRoomWaitsForItsLessonAndExits(t *testing.T) {
 	const room = "-algebra"
 	c := startCluster(t, 1)
-	first := c.startRecorder("--room=" + room)
+	first := c.startRecorder("--room="+room, "--successor-timeout=1m")
 	tutor := c.joinPublisher(auth.Claims{Room: room, Identity: "tutor"}, protocol.CodecVP8, 72)
 	directory := c.getLessonPath(room, tutor)
 	c.waitForRecording(directory, 2, 0)

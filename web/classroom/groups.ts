@@ -8,7 +8,7 @@ const STUDENTS_PER_GROUP = 2;
 
 export function enableGroups(session: Session, room: string): void {
   const renderGroups = (): void => {
-    const namesByGroup = new Map<string, string[]>();
+    const namesByGroup = new Map<string, string[]>([["main", []]]);
     for (const { name, group } of [...session.participants.values(), { name: "you", group: session.group }])
       namesByGroup.set(group, [...(namesByGroup.get(group) ?? []), name]);
     const hasGroups = [...namesByGroup.keys()].some((group) => group !== "main");

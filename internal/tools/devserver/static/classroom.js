@@ -104,7 +104,7 @@ function setClickHandler(button, action) {
 var STUDENTS_PER_GROUP = 2;
 function enableGroups(session, room) {
   const renderGroups = () => {
-    const namesByGroup = /* @__PURE__ */ new Map();
+    const namesByGroup = /* @__PURE__ */ new Map([["main", []]]);
     for (const { name, group } of [...session.participants.values(), { name: "you", group: session.group }])
       namesByGroup.set(group, [...namesByGroup.get(group) ?? [], name]);
     const hasGroups = [...namesByGroup.keys()].some((group) => group !== "main");
