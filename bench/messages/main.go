@@ -1,4 +1,4 @@
-// Command messages measures durable messages, lossy messages, the history and attributes on a local cluster, through the Go SDK.
+// Command messages measures durable messages, lossy messages, the history, attributes and breakout groups on a local cluster, through the Go SDK.
 // docs/performance.md describes each case and has its results.
 package main
 
@@ -17,7 +17,7 @@ import (
 )
 
 type options struct {
-	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,flood,takeover,storage,attributes" help:"Cases to run: durable, lossy, history, flood, takeover, storage, attributes. The default is all."`
+	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,flood,takeover,storage,attributes,groups" help:"Cases to run: durable, lossy, history, flood, takeover, storage, attributes, groups. The default is all."`
 	Duration     time.Duration `default:"20s" help:"Length of each measurement of latency."`
 	Participants int           `default:"40" help:"Size of the class."`
 	DurableRate  int           `default:"100" help:"Durable messages a second, in the whole class."`
@@ -46,7 +46,7 @@ type benchmark struct {
 var runByCase = map[string]func(*benchmark, context.Context) error{
 	"durable": (*benchmark).measureDurable, "lossy": (*benchmark).measureLossy, "history": (*benchmark).measureHistory,
 	"flood": (*benchmark).measureFlood, "takeover": (*benchmark).measureTakeover, "storage": (*benchmark).measureStorage,
-	"attributes": (*benchmark).measureAttributes,
+	"attributes": (*benchmark).measureAttributes, "groups": (*benchmark).measureGroups,
 }
 
 func main() {
@@ -74,7 +74,7 @@ func runBenchmark(ctx context.Context, o options, output io.Writer) error {
 	}
 	defer cluster.Close()
 	if len(o.Cases) == 0 {
-		o.Cases = []string{"durable", "lossy", "history", "flood", "takeover", "storage", "attributes"}
+		o.Cases = []string{"durable", "lossy", "history", "flood", "takeover", "storage", "attributes", "groups"}
 	}
 	for _, name := range o.Cases {
 		if err := runByCase[name](&benchmark{options: o, cluster: cluster, output: output}, ctx); err != nil {

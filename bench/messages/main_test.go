@@ -17,5 +17,5 @@ func TestBenchmarkRuns(t *testing.T) {
 		Duration: 200 * time.Millisecond, Participants: 2, DurableRate: 50, LossyRate: 10, HistorySize: 20, DataBytes: 60, Repeats: 1,
 	}, &output))
 	require.Regexp(t, `(?s)acknowledged .*\(10 samples\).* of 20\n.*lossy.* of 4\n.*read 20 or more.*exported.*ban beside a flood.*takeover with 20 .*has [1-9]\S* full segments`+
-		`.*one hand.*every hand.*32 KiB.*at their limits.*flood of attribute changes`, output.String())
+		`.*one hand.*every hand.*32 KiB.*at their limits.*flood of attribute changes.*groups of 4: confirmed`, output.String())
 }
