@@ -45,9 +45,9 @@ func hasSameAttributes(a, b *protocol.Participant) bool {
 
 // applyAttributeEntry replaces the rest of applyEntry, because attributes change no media.
 func (p *replay) applyAttributeEntry(entry *logEntry) {
-	p.countCase(checkAttributes)
-	entry.client = p.findClient(p.state[entry.Identity])
-	p.linkRequest(entry)
+	p.findings.countCase(checkAttributes)
+	entry.client = p.room.findClient(p.state[entry.Identity])
+	p.requestChecker.linkRequest(entry)
 	p.checkAttributeWebhook(entry)
 	if p.exact {
 		p.checkAttributeAuthor(entry)
@@ -57,7 +57,7 @@ func (p *replay) applyAttributeEntry(entry *logEntry) {
 		if target := p.state[identity]; target != nil {
 			setAttributes(target, values, entry.Sequence)
 		} else if p.exact {
-			p.reportViolation(checkAttributes, entry.client, evidence{entry.seen}, "event %d sets attributes of %q, who is not in the room", entry.Sequence, identity)
+			p.findings.reportViolation(checkAttributes, entry.client, evidence{entry.seen}, "event %d sets attributes of %q, who is not in the room", entry.Sequence, identity)
 		}
 	}
 }
@@ -65,7 +65,7 @@ func (p *replay) applyAttributeEntry(entry *logEntry) {
 // checkAttributeAuthor needs the exact state before entry.
 func (p *replay) checkAttributeAuthor(entry *logEntry) {
 	if entry.Identity != "" && (p.state[entry.Identity] == nil || entry.RequestID == 0) {
-		p.reportViolation(checkAttributes, entry.client, evidence{entry.seen}, "event %d is no request of a live session of its author %q", entry.Sequence, entry.Identity)
+		p.findings.reportViolation(checkAttributes, entry.client, evidence{entry.seen}, "event %d is no request of a live session of its author %q", entry.Sequence, entry.Identity)
 	}
 	if entry.request == nil {
 		return
@@ -76,13 +76,13 @@ func (p *replay) checkAttributeAuthor(entry *logEntry) {
 		return p.state[identity] == nil && len(setValues(nil, values)) == 0
 	})
 	if !maps.Equal(requested.Room, saved.Room) || !maps.EqualFunc(expected, saved.Participants, maps.Equal) {
-		p.reportViolation(checkAttributes, entry.client, evidence{entry.request.firstSent, entry.seen}, "event %d differs from the change that was requested", entry.Sequence)
+		p.findings.reportViolation(checkAttributes, entry.client, evidence{entry.request.firstSent, entry.seen}, "event %d differs from the change that was requested", entry.Sequence)
 	}
 	grants := entry.client.getGrantsBefore(entry.Sequence).Attributes
 	checkKeys := func(values protocol.Attributes, grantedKeys []string) {
 		for key := range values {
 			if !slices.Contains(grantedKeys, key) {
-				p.reportViolation(checkAttributes, entry.client, evidence{entry.seen}, "event %d sets the key %s without a grant", entry.Sequence, key)
+				p.findings.reportViolation(checkAttributes, entry.client, evidence{entry.seen}, "event %d sets the key %s without a grant", entry.Sequence, key)
 			}
 		}
 	}
@@ -119,10 +119,10 @@ func (p *replay) checkJoinAttributes(entry *logEntry, replaced protocol.Particip
 	}
 	expected := setValues(setValues(nil, inherited), entry.client.Attributes)
 	if len(expected) > 0 {
-		p.countCase(checkAttributes)
+		p.findings.countCase(checkAttributes)
 	}
 	if !maps.Equal(expected, entry.Participant.Attributes) {
-		p.reportViolation(checkAttributes, entry.client, evidence{entry.seen}, "it joined with the attributes %v, expected %v", entry.Participant.Attributes, expected)
+		p.findings.reportViolation(checkAttributes, entry.client, evidence{entry.seen}, "it joined with the attributes %v, expected %v", entry.Participant.Attributes, expected)
 	}
 }
 
@@ -144,12 +144,12 @@ func (p *replay) checkRoomInfo(snapshot snapshot) {
 		return
 	}
 	if !maps.Equal(actual.Attributes, p.info.Attributes) {
-		p.reportViolation(checkAttributes, nil, evidence{snapshot.record}, "the room has the attributes %v, but the events give %v", actual.Attributes, p.info.Attributes)
+		p.findings.reportViolation(checkAttributes, nil, evidence{snapshot.record}, "the room has the attributes %v, but the events give %v", actual.Attributes, p.info.Attributes)
 	}
 	if !maps.Equal(actual.Groups, p.info.Groups) {
-		p.reportViolation(checkGroups, nil, evidence{snapshot.record}, "the room has the groups %v, but the events give %v", actual.Groups, p.info.Groups)
+		p.findings.reportViolation(checkGroups, nil, evidence{snapshot.record}, "the room has the groups %v, but the events give %v", actual.Groups, p.info.Groups)
 	}
 	if actual.IsRecording != p.info.IsRecording {
-		p.reportViolation(checkHidden, nil, evidence{snapshot.record}, "the room's recording mark is %t, but the events give %t", actual.IsRecording, p.info.IsRecording)
+		p.findings.reportViolation(checkHidden, nil, evidence{snapshot.record}, "the room's recording mark is %t, but the events give %t", actual.IsRecording, p.info.IsRecording)
 	}
 }

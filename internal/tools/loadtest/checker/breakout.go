@@ -86,15 +86,15 @@ func (p *replay) setAssignment(sequence uint64, next assignment) {
 
 // applyGroupEntry replaces the rest of applyEntry.
 func (p *replay) applyGroupEntry(entry *logEntry, current commit) {
-	p.countCase(checkGroups)
-	entry.client = p.findClient(p.state[entry.Identity])
-	p.linkRequest(entry)
-	p.linkCommand(entry)
+	p.findings.countCase(checkGroups)
+	entry.client = p.room.findClient(p.state[entry.Identity])
+	p.requestChecker.linkRequest(entry)
+	p.commandChecker.linkCommand(entry)
 	before, targets := p.getAssignment(), map[string]string{}
 	for _, change := range entry.GroupChanges {
 		targets[change.Identity] = change.Group
 		if previous := before.getGroup(change.Identity); p.exact && (change.PreviousGroup != previous || change.Group == previous) {
-			p.reportViolation(checkGroups, entry.client, evidence{entry.seen}, "event %d has the change %+v, but that identity was in %s", entry.Sequence, change, previous)
+			p.findings.reportViolation(checkGroups, entry.client, evidence{entry.seen}, "event %d has the change %+v, but that identity was in %s", entry.Sequence, change, previous)
 		}
 	}
 	p.setAssignment(entry.Sequence, before.assign(targets))
@@ -123,16 +123,16 @@ func (p *replay) checkGroupCause(entry *logEntry, before assignment) {
 	case entry.request != nil:
 		expected = before.assign(map[string]string{entry.Identity: entry.request.Group})
 		if !entry.client.mayEnter(entry.request.Group, entry.Sequence) {
-			p.reportViolation(checkGroups, entry.client, evidence{entry.seen}, "event %d enters the group %s without a grant", entry.Sequence, entry.request.Group)
+			p.findings.reportViolation(checkGroups, entry.client, evidence{entry.seen}, "event %d enters the group %s without a grant", entry.Sequence, entry.request.Group)
 		}
 	default:
 		if entry.Identity != "" && (p.state[entry.Identity] == nil || entry.RequestID == 0) {
-			p.reportViolation(checkGroups, entry.client, evidence{entry.seen}, "event %d is no request of a live session of its author %q", entry.Sequence, entry.Identity)
+			p.findings.reportViolation(checkGroups, entry.client, evidence{entry.seen}, "event %d is no request of a live session of its author %q", entry.Sequence, entry.Identity)
 		}
 		return
 	}
 	if actual := p.getAssignment(); !maps.Equal(actual, expected) {
-		p.reportViolation(checkGroups, entry.client, evidence{entry.seen}, "event %d gives the groups %v, but its cause asked for %v", entry.Sequence, actual, expected)
+		p.findings.reportViolation(checkGroups, entry.client, evidence{entry.seen}, "event %d gives the groups %v, but its cause asked for %v", entry.Sequence, actual, expected)
 	}
 }
 
@@ -148,9 +148,9 @@ func (p *replay) checkMessageGroup(entry *logEntry) {
 	if entry.request == nil || !p.exact || len(groups) == 0 && entry.request.Message.Group == "" && entry.Message.Group == "" {
 		return
 	}
-	p.countCase(checkGroups)
+	p.findings.countCase(checkGroups)
 	if expected := groups.addressMessage(entry.Identity, *entry.request.Message); !reflect.DeepEqual(expected, entry.Message.MessageContent) {
-		p.reportViolation(checkGroups, sender, evidence{entry.seen}, "message %d is for the group %q, expected %q", entry.Sequence, entry.Message.Group, expected.Group)
+		p.findings.reportViolation(checkGroups, sender, evidence{entry.seen}, "message %d is for the group %q, expected %q", entry.Sequence, entry.Message.Group, expected.Group)
 	}
 	own := groups.getGroup(entry.Identity)
 	mayAddress := func(group string) bool {
@@ -159,11 +159,11 @@ func (p *replay) checkMessageGroup(entry *logEntry) {
 	isAllowed := entry.Message.To != nil || mayAddress(cmp.Or(entry.Message.Group, protocol.AllGroups))
 	for _, identity := range entry.Message.To {
 		// The grants of a session that no client holds are unknown.
-		recipient, group := p.findClient(p.state[identity]), groups.getGroup(identity)
+		recipient, group := p.room.findClient(p.state[identity]), groups.getGroup(identity)
 		mayVisit := p.state[identity] != nil && (recipient == nil || recipient.mayEnter(own, entry.Sequence))
 		isAllowed = isAllowed && (mayAddress(group) || group == protocol.AllGroups || mayVisit)
 	}
 	if !isAllowed {
-		p.reportViolation(checkGroups, sender, evidence{entry.seen}, "message %d leaves its sender's group %s without a grant", entry.Sequence, own)
+		p.findings.reportViolation(checkGroups, sender, evidence{entry.seen}, "message %d leaves its sender's group %s without a grant", entry.Sequence, own)
 	}
 }

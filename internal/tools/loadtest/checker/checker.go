@@ -62,7 +62,7 @@ func Check(directory string) (Result, error) {
 			if err != nil {
 				return fmt.Errorf("history of room %q: %w", file.Name, err)
 			}
-			results[index] = room.runChecks()
+			results[index] = newRoomCheck(room).runChecks()
 			return nil
 		})
 	}
@@ -75,62 +75,6 @@ func Check(directory string) (Result, error) {
 			ErrMissingAudit, count, len(run.Rooms), checkStateKept, checkAcknowledged, checkCrashDurability, checkOneOrder)
 	}
 	return total, nil
-}
-
-// runChecks replays the logs first, because that links events, tracks and streams to the clients.
-func (r *room) runChecks() Result {
-	r.webhookSummaries = r.checkWebhookOrder()
-	for _, log := range r.buildLogs() {
-		r.replayLog(log)
-		r.checkDurability(log)
-		r.checkRealTimeOrder(log)
-		r.checkReadSequences(log)
-	}
-	r.checkCommands()
-	r.checkAuditedRecorders()
-	r.checkReadBans()
-	r.checkUnclaimedJoins()
-	r.checkEpochOwners()
-	r.moves = r.findMoves()
-	for _, c := range r.clients {
-		c.explainedOutages = r.findExplainedOutages(c)
-		r.resolveStreams(c)
-		c.saturated, c.congested = c.findCongestedPeriods()
-		r.addNodeLinkLimits(c)
-	}
-	for _, c := range r.clients {
-		r.checkJoinOutcome(c)
-		r.checkAdmission(c)
-		r.checkLocalChoices(c)
-		if !c.hasJoined() {
-			continue
-		}
-		r.checkEventDelivery(c)
-		r.checkReceivedMessages(c)
-		r.checkNoHiddenReceived(c)
-		r.checkRequests(c)
-		r.checkSession(c)
-		r.checkQuietConnection(c)
-		r.checkPresence(c)
-		r.checkNegotiation(c)
-		r.checkStreams(c)
-		r.checkTrackSelections(c)
-		if !c.Observer {
-			r.checkRestores(c)
-			r.measureClient(c)
-		}
-	}
-	for _, c := range r.clients {
-		if c.unrecovered && !c.Observer {
-			r.result.Measurements.UnrecoveredParticipants++
-		}
-	}
-	r.checkSingleForwarder()
-	r.checkActivations()
-	r.measureIfUnaffected()
-	r.measureGroup()
-	r.measureImpact()
-	return r.result
 }
 
 // MergeResults concatenates the violations and samples of results, and sums their counts.

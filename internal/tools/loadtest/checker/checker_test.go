@@ -98,7 +98,7 @@ func FuzzCheckRoom(f *testing.F) {
 			return
 		}
 		if room, err := buildRoom(roomName, run, run.Faults, records); err == nil {
-			room.runChecks()
+			newRoomCheck(room).runChecks()
 		}
 	})
 }

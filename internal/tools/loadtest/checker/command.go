@@ -92,58 +92,66 @@ func getCommandKind(event *protocol.Event) history.CommandKind {
 	return ""
 }
 
+// commandChecker checks the backend's commands and reads.
+type commandChecker struct {
+	room     *room
+	findings *findings
+	// commandEntries are the events that linkCommand has found a command for.
+	commandEntries []*logEntry
+}
+
 // linkCommand checks that a moderator's event is the effect of a command.
-func (r *room) linkCommand(entry *logEntry) {
+func (k *commandChecker) linkCommand(entry *logEntry) {
 	if getCommandKind(entry.Event) == "" {
 		return
 	}
-	r.countCase(checkIdempotency)
-	if entry.command = r.commands.findCause(entry.Event); entry.command == nil {
-		r.reportViolation(checkIdempotency, entry.client, evidence{entry.seen}, "event %s is the result of no command", formatJSON(entry.Event))
+	k.findings.countCase(checkIdempotency)
+	if entry.command = k.room.commands.findCause(entry.Event); entry.command == nil {
+		k.findings.reportViolation(checkIdempotency, entry.client, evidence{entry.seen}, "event %s is the result of no command", formatJSON(entry.Event))
 	} else {
-		r.commandEntries = append(r.commandEntries, entry)
+		k.commandEntries = append(k.commandEntries, entry)
 	}
 }
 
 // checkCommands checks that each command was confirmed and has its event, and that a retry got the same reply.
-func (r *room) checkCommands() {
-	for _, c := range slices.Concat(r.commands.originals, r.commands.retries) {
-		r.countCase(checkOutcomes)
+func (k *commandChecker) checkCommands() {
+	for _, c := range slices.Concat(k.room.commands.originals, k.room.commands.retries) {
+		k.findings.countCase(checkOutcomes)
 		if c.Status != http.StatusOK {
-			r.reportViolation(checkOutcomes, nil, evidence{c.reply}, "the command %s of %q was never confirmed", c.Kind, c.Identity)
+			k.findings.reportViolation(checkOutcomes, nil, evidence{c.reply}, "the command %s of %q was never confirmed", c.Kind, c.Identity)
 		}
 	}
-	for _, c := range r.commands.originals {
+	for _, c := range k.room.commands.originals {
 		if c.Kind == history.Unban {
 			continue
 		}
 		if c.SessionCount == 0 {
-			r.checkCommandWithoutEvent(c)
+			k.checkCommandWithoutEvent(c)
 			continue
 		}
-		r.countCase(checkAcknowledged)
-		if !slices.ContainsFunc(r.commandEntries, func(entry *logEntry) bool { return entry.command.reply == c.reply }) {
-			r.reportViolation(checkAcknowledged, nil, evidence{c.reply},
+		k.findings.countCase(checkAcknowledged)
+		if !slices.ContainsFunc(k.commandEntries, func(entry *logEntry) bool { return entry.command.reply == c.reply }) {
+			k.findings.reportViolation(checkAcknowledged, nil, evidence{c.reply},
 				"the command %s of %q was confirmed at sequence %d, where the final order has no such event", c.Kind, c.Identity, c.Sequence)
 		}
 	}
-	for _, retry := range r.commands.retries {
-		r.countCase(checkIdempotency)
-		if original := r.commands.findOriginal(retry.Key); retry.Sequence != original.Sequence || retry.SessionCount != original.SessionCount {
-			r.reportViolation(checkIdempotency, nil, evidence{original.reply, retry.reply}, "the retry with key %q got another result", retry.Key)
+	for _, retry := range k.room.commands.retries {
+		k.findings.countCase(checkIdempotency)
+		if original := k.room.commands.findOriginal(retry.Key); retry.Sequence != original.Sequence || retry.SessionCount != original.SessionCount {
+			k.findings.reportViolation(checkIdempotency, nil, evidence{original.reply, retry.reply}, "the retry with key %q got another result", retry.Key)
 		}
 	}
 }
 
 // checkCommandWithoutEvent checks that the identity of a command that has changed no session had none.
-func (r *room) checkCommandWithoutEvent(c command) {
-	for _, target := range r.clients {
+func (k *commandChecker) checkCommandWithoutEvent(c command) {
+	for _, target := range k.room.clients {
 		if c.Status != http.StatusOK || target.Identity != c.Identity || !target.hasJoined() || target.attachments[0].attached.Time >= c.Start {
 			continue
 		}
-		r.countCase(checkModeration)
+		k.findings.countCase(checkModeration)
 		if end := target.findEndEvent(); end == nil && target.end > c.reply.Time || end != nil && end.seen.Time > c.Start && end.Sequence > c.Sequence {
-			r.reportViolation(checkModeration, target, evidence{c.reply}, "the command %s was confirmed at sequence %d without an event for its session", c.Kind, c.Sequence)
+			k.findings.reportViolation(checkModeration, target, evidence{c.reply}, "the command %s was confirmed at sequence %d without an event for its session", c.Kind, c.Sequence)
 		}
 	}
 }

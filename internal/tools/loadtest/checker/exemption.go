@@ -18,8 +18,8 @@ const (
 	exemptLateExpiry        Exemption = "expiry without a stable owner"
 )
 
-func (r *room) countExemption(reason Exemption) {
-	r.result.addExemptions(reason, 1)
+func (f *findings) countExemption(reason Exemption) {
+	f.result.addExemptions(reason, 1)
 }
 
 func (r *Result) addExemptions(reason Exemption, count int) {

@@ -11,9 +11,9 @@ import (
 // Neither those two faults nor anything that an SDK reports excuses a gap in it.
 
 // isGapInFailover reports whether missing has audio of a failover, or all video of one that lasts observationMargin.
-func (r *room) isGapInFailover(s *stream, missing gap) bool {
-	return slices.ContainsFunc(r.faults, func(crash history.Fault) bool {
-		period, found := r.findFailover(crash, s.subscriber, s.track.publisher)
+func (k *packetChecker) isGapInFailover(s *stream, missing gap) bool {
+	return slices.ContainsFunc(k.room.faults, func(crash history.Fault) bool {
+		period, found := k.faultModel.findFailover(crash, s.subscriber, s.track.publisher)
 		// The standby has had observationMargin to negotiate the stream.
 		required := interval{crash.Start - observationMargin, period.end + observationMargin}
 		if !found || s.declined.overlaps(required) || s.pauses.expand(observationMargin).overlaps(period) ||
@@ -30,9 +30,9 @@ func (r *room) isGapInFailover(s *stream, missing gap) bool {
 
 // findFailover returns the time from settleTimeout after crash until the store's return, the next move, or another fault
 // of a node or of clients. There is none unless crash hit their owner while they had links to one standby.
-func (r *room) findFailover(crash history.Fault, clients ...*client) (period interval, found bool) {
+func (m *faultModel) findFailover(crash history.Fault, clients ...*client) (period interval, found bool) {
 	crashTime := interval{crash.Start, crash.Start}
-	outageIndex := slices.IndexFunc(r.quorumLosses, func(loss interval) bool { return loss.contains(crashTime) })
+	outageIndex := slices.IndexFunc(m.quorumLosses, func(loss interval) bool { return loss.contains(crashTime) })
 	if crash.Action != history.KillNode || outageIndex < 0 {
 		return period, false
 	}
@@ -46,17 +46,17 @@ func (r *room) findFailover(crash history.Fault, clients ...*client) (period int
 		if standbyName = cmp.Or(standbyName, link.getNode().Name); standbyName != link.getNode().Name {
 			return period, false
 		}
-		disturbances = append(disturbances, r.findClientFaultPeriods(c)...)
+		disturbances = append(disturbances, m.findClientFaultPeriods(c)...)
 	}
-	for _, rise := range r.epochRises {
+	for _, rise := range m.room.epochRises {
 		disturbances = append(disturbances, interval{rise.Time, rise.Time + observationMargin})
 	}
-	for _, other := range r.faults {
+	for _, other := range m.room.faults {
 		if other.Node != "" && (other.Node != crash.Node || other.Start != crash.Start) {
 			disturbances = append(disturbances, interval{other.Start, other.End + observationMargin})
 		}
 	}
-	end := r.quorumLosses[outageIndex].end
+	end := m.quorumLosses[outageIndex].end
 	for _, disturbance := range disturbances {
 		if disturbance.end >= crash.Start {
 			end = min(end, disturbance.start)

@@ -27,8 +27,8 @@ type GroupMeasurements struct {
 	Join, Ack    []time.Duration
 }
 
-func (r *room) countPackets(t *track, deliveredCount, lostCount uint64) {
-	measured := &r.result.Measurements
+func (f *findings) countPackets(t *track, deliveredCount, lostCount uint64) {
+	measured := &f.result.Measurements
 	measured.PacketsDelivered += deliveredCount
 	measured.PacketsLost += lostCount
 	if !t.isVideo {
@@ -38,12 +38,12 @@ func (r *room) countPackets(t *track, deliveredCount, lostCount uint64) {
 }
 
 // measureGroup attributes the room's measurements to its group. It follows all checks.
-func (r *room) measureGroup() {
-	if len(r.clients) == 0 || r.clients[0].Group == "" {
+func (k *meter) measureGroup() {
+	if len(k.room.clients) == 0 || k.room.clients[0].Group == "" {
 		return
 	}
-	m := &r.result.Measurements
-	m.addGroup(r.clients[0].Group, GroupMeasurements{
+	m := &k.findings.result.Measurements
+	m.addGroup(k.room.clients[0].Group, GroupMeasurements{
 		PacketCounts: PacketCounts{m.PacketsDelivered, m.PacketsLost, m.audioPacketsDelivered, m.audioPacketsLost},
 		Participants: m.Participants, Playout: m.Playout, Join: m.Join, Ack: m.Ack,
 	})

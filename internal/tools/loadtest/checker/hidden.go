@@ -32,24 +32,24 @@ func redactHidden(events []protocol.Event) []protocol.Event {
 }
 
 // checkNoHiddenReceived checks everything on c's connections, whether or not its SDK has accepted it.
-func (r *room) checkNoHiddenReceived(c *client) {
+func (k *messageChecker) checkNoHiddenReceived(c *client) {
 	revealsHidden := func(event protocol.Event) bool {
 		return event.IsHidden || event.Participant != nil && isHidden(*event.Participant)
 	}
 	for _, record := range c.received {
 		welcome := record.Received.Welcome
 		if slices.ContainsFunc(record.Received.Events, revealsHidden) || welcome != nil && slices.ContainsFunc(welcome.Participants, isHidden) {
-			r.reportViolation(checkHidden, c, evidence{record}, "it was told of a hidden participant")
+			k.findings.reportViolation(checkHidden, c, evidence{record}, "it was told of a hidden participant")
 		}
 	}
 }
 
 // checkAuditedRecorders requires the mark exactly while the store has a recorder, and a visible participant beside a hidden one.
-func (r *room) checkAuditedRecorders() {
-	audit, recorderCount, departingCount := r.audit.Audit, 0, 0
+func (k *messageChecker) checkAuditedRecorders() {
+	audit, recorderCount, departingCount := k.room.audit.Audit, 0, 0
 	for _, participant := range audit.Participants {
 		if participant.Kind == protocol.ParticipantRecorder {
-			r.countCase(checkHidden)
+			k.findings.countCase(checkHidden)
 			recorderCount++
 			if participant.Succession == protocol.SuccessionStarted {
 				departingCount++
@@ -57,10 +57,10 @@ func (r *room) checkAuditedRecorders() {
 		}
 	}
 	if recorderCount > 1+min(departingCount, 1) || audit.Room.IsRecording != (recorderCount > 0) {
-		r.reportViolation(checkHidden, nil, evidence{r.audit}, "the store has %d recorders, and the recording mark is %t", recorderCount, audit.Room.IsRecording)
+		k.findings.reportViolation(checkHidden, nil, evidence{k.room.audit}, "the store has %d recorders, and the recording mark is %t", recorderCount, audit.Room.IsRecording)
 	}
 	if len(audit.Participants) > 0 && len(removeHidden(audit.Participants)) == 0 {
-		r.reportViolation(checkHidden, nil, evidence{r.audit}, "hidden participants keep the room open")
+		k.findings.reportViolation(checkHidden, nil, evidence{k.room.audit}, "hidden participants keep the room open")
 	}
 }
 
@@ -69,8 +69,8 @@ func (p *replay) checkRecordingAnnounced(entry *logEntry) {
 	if !slices.ContainsFunc(p.webhookSummaries[entry.Sequence], func(summary string) bool { return strings.HasPrefix(summary, "recording.started") }) {
 		return
 	}
-	p.countCase(checkHidden)
+	p.findings.countCase(checkHidden)
 	if next := p.log.entries[entry.Sequence+1]; p.exact && !p.info.IsRecording && next != nil && !next.IsRecording {
-		p.reportViolation(checkHidden, nil, evidence{entry.seen, next.seen}, "a recorder joined at sequence %d without the recording mark", entry.Sequence)
+		p.findings.reportViolation(checkHidden, nil, evidence{entry.seen, next.seen}, "a recorder joined at sequence %d without the recording mark", entry.Sequence)
 	}
 }

@@ -26,36 +26,36 @@ type Exposure struct {
 	ScheduledAt, RTT time.Duration
 }
 
-func (r *room) newExposure(c *client, fault history.Fault) Exposure {
-	return Exposure{Room: r.name, ScheduledAt: fault.ScheduledAt, RTT: c.RTT}
+func (k *meter) newExposure(c *client, fault history.Fault) Exposure {
+	return Exposure{Room: k.room.name, ScheduledAt: fault.ScheduledAt, RTT: c.RTT}
 }
 
 // measureImpact adds the RoomSummary and the exposures. It follows all checks.
-func (r *room) measureImpact() {
-	m := &r.result.Measurements
+func (k *meter) measureImpact() {
+	m := &k.findings.result.Measurements
 	summary := RoomSummary{
-		Name: r.name, Participants: m.Participants, HasOwnerFault: len(r.findOwnerFaults()) > 0,
+		Name: k.room.name, Participants: m.Participants, HasOwnerFault: len(k.faultModel.findOwnerFaults()) > 0,
 		PacketCounts: PacketCounts{m.PacketsDelivered, m.PacketsLost, m.audioPacketsDelivered, m.audioPacketsLost},
 	}
-	for index, rise := range r.epochRises {
-		if index > 0 && getShownEpoch(r.epochRises[index-1]) > 0 && r.measured.contains(interval{rise.Time, rise.Time}) {
+	for index, rise := range k.room.epochRises {
+		if index > 0 && getShownEpoch(k.room.epochRises[index-1]) > 0 && k.room.measured.contains(interval{rise.Time, rise.Time}) {
 			summary.MoveCount++
 		}
 	}
-	for _, c := range r.clients {
+	for _, c := range k.room.clients {
 		if c.hasJoined() && !c.Observer {
 			summary.RTT = max(summary.RTT, c.RTT)
-			r.addExposures(c)
+			k.addExposures(c)
 		}
 	}
 	m.Rooms = append(m.Rooms, summary)
 }
 
-func (r *room) addExposures(c *client) {
-	for _, fault := range r.faults {
+func (k *meter) addExposures(c *client) {
+	for _, fault := range k.room.faults {
 		index := c.findSelection(fault.Start)
 		if index >= 0 && fault.Start < c.end && fault.Node == c.selections[index].getNode().Name && !c.offline.contains(interval{fault.Start, fault.Start}) {
-			r.result.Measurements.Exposures.add(fault.Action, r.newExposure(c, fault))
+			k.findings.result.Measurements.Exposures.add(fault.Action, k.newExposure(c, fault))
 		}
 	}
 }

@@ -23,9 +23,9 @@ type Interruption struct {
 }
 
 // measureInterruption takes the time at which c was restored after fault.
-func (r *room) measureInterruption(c *client, fault history.Fault, restored history.Time) {
+func (k *meter) measureInterruption(c *client, fault history.Fault, restored history.Time) {
 	period := interval{fault.Start, restored + observationMargin}
-	sample := Interruption{Exposure: r.newExposure(c, fault), Restore: restored - getRestoreStart(fault)}
+	sample := Interruption{Exposure: k.newExposure(c, fault), Restore: restored - getRestoreStart(fault)}
 	for _, s := range c.streams {
 		if s.track.isVideo || len(s.subscriptions) == 0 {
 			continue
@@ -34,18 +34,18 @@ func (r *room) measureInterruption(c *client, fault history.Fault, restored hist
 		sample.AudioGap = max(sample.AudioGap, s.findLongestArrivalGap(due, period))
 		// A packet that was sent just before the fault may still have been on its way.
 		sendTimes := due.intersect(interval{period.start - s.getTransitTime(), period.end})
-		sample.AudioPacketsDue += r.countMissing(s.track, gap{last: math.MaxUint64}, sendTimes)
+		sample.AudioPacketsDue += k.room.countMissing(s.track, gap{last: math.MaxUint64}, sendTimes)
 		for _, missing := range s.listGaps() {
-			sample.AudioPacketsLost += r.countMissing(s.track, missing, sendTimes)
+			sample.AudioPacketsLost += k.room.countMissing(s.track, missing, sendTimes)
 		}
 	}
-	for _, t := range r.tracks {
+	for _, t := range k.room.tracks {
 		if t.publisher == c && t.isVideo && t.sending.overlaps(interval{fault.Start, fault.Start}) {
 			sample.VideoCount++
 			sample.KeyframeCount += t.countKeyframes(period)
 		}
 	}
-	r.result.Measurements.Interruptions.add(fault.Action, sample)
+	k.findings.result.Measurements.Interruptions.add(fault.Action, sample)
 }
 
 // findLongestArrivalGap returns the longest part of due in which no packet advanced s, of those that overlap period.

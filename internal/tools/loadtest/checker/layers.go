@@ -8,12 +8,12 @@ import (
 
 // checkLayerSwitches checks that a simulcast stream changes its layer only at a keyframe. On a lossy link or in an
 // outage that keyframe may be incomplete, which counts as frozen video instead.
-func (r *room) checkLayerSwitches(s *stream) {
+func (k *packetChecker) checkLayerSwitches(s *stream) {
 	for i := 1; i < len(s.runs); i++ {
 		previous, run := s.runs[i-1].Packets, s.runs[i].Packets
-		vicinity := interval{previous.LastSent, run.FirstArrival}.expand(observationMargin)
-		if isUndecodableSwitch(previous, run) && !s.subscriber.Lossy && !s.track.publisher.Lossy && r.isUninterrupted(s, vicinity) {
-			r.reportViolation(checkPackets, s.subscriber, evidence{s.runs[i-1], s.runs[i]},
+		paddedPeriod := interval{previous.LastSent, run.FirstArrival}.expand(observationMargin)
+		if isUndecodableSwitch(previous, run) && !s.subscriber.Lossy && !s.track.publisher.Lossy && k.faultModel.isUninterrupted(s, paddedPeriod) {
+			k.findings.reportViolation(checkPackets, s.subscriber, evidence{s.runs[i-1], s.runs[i]},
 				"track %s changed from height %d to %d at frame %d, which is no keyframe", s.track.id, previous.Height, run.Height, run.First)
 		}
 	}
@@ -34,14 +34,4 @@ func (t *LayerTimes) add(other LayerTimes) {
 		}
 		(*t)[height] += duration
 	}
-}
-
-// measureLayers counts each complete frame of the measured phase as one mean frame interval.
-func (r *room) measureLayers(s *stream) (times LayerTimes) {
-	for _, record := range s.runs {
-		if run := record.Packets; run.Height != 0 && r.isMeasured(run) {
-			times.add(LayerTimes{run.Height: time.Duration(run.Last-run.First+1) * s.track.computeFrameInterval()})
-		}
-	}
-	return times
 }

@@ -166,13 +166,13 @@ func (c *client) findNamedStandby(at history.Time) string {
 
 // findStandbyLink returns the open link to the named standby if, at the given time, its transport had had the
 // time to connect and its node had no recent fault. It returns nil otherwise.
-func (r *room) findStandbyLink(c *client, at history.Time) *connection {
+func (m *faultModel) findStandbyLink(c *client, at history.Time) *connection {
 	link := c.findLink(c.findNamedStandby(at), at-observationMargin-handshakeRoundTrips*c.RTT)
 	if link == nil || getTime(link.closed) < at {
 		return nil
 	}
 	preceding := interval{at - settleTimeout, at}
-	if c.offline.overlaps(preceding) || r.findFaultsOfNode(link.getNode().Name).overlaps(preceding) {
+	if c.offline.overlaps(preceding) || m.findFaultsOfNode(link.getNode().Name).overlaps(preceding) {
 		return nil
 	}
 	return link

@@ -9,22 +9,22 @@ import (
 )
 
 // checkLocalChoices checks that the SDK of c obeyed its user's mutes and leave without waiting for a node.
-func (r *room) checkLocalChoices(c *client) {
+func (k *packetChecker) checkLocalChoices(c *client) {
 	stopped := never
 	if c.departure != nil && c.departure.Kind == history.KindLeaveCall {
 		stopped = c.departure.Time + observationMargin
 	}
 	for _, record := range c.acceptedRuns {
-		r.countCase(checkPackets)
+		k.findings.countCase(checkPackets)
 		if run := record.Packets; run.IsMuted {
-			r.reportViolation(checkPackets, c, evidence{record}, "the SDK sent numbers %d to %d of track %s, which its user had muted", run.First, run.Last, record.TrackID)
+			k.findings.reportViolation(checkPackets, c, evidence{record}, "the SDK sent numbers %d to %d of track %s, which its user had muted", run.First, run.Last, record.TrackID)
 		} else if run.LastSent > stopped {
-			r.reportViolation(checkPackets, c, evidence{c.departure, record}, "the SDK sent track %s after its user had left", record.TrackID)
+			k.findings.reportViolation(checkPackets, c, evidence{c.departure, record}, "the SDK sent track %s after its user had left", record.TrackID)
 		}
 	}
 	for _, s := range c.listStreams() {
 		if index := slices.IndexFunc(s.runs, func(record *history.Record) bool { return record.Packets.LastArrival > stopped }); index >= 0 {
-			r.reportViolation(checkPackets, c, evidence{c.departure, s.runs[index]}, "it received track %s after it had left", s.track.id)
+			k.findings.reportViolation(checkPackets, c, evidence{c.departure, s.runs[index]}, "it received track %s after it had left", s.track.id)
 		}
 	}
 }

@@ -62,10 +62,19 @@ func (l *eventLog) listEntries() []*logEntry {
 	return slices.SortedFunc(maps.Values(l.entries), func(a, b *logEntry) int { return cmp.Compare(a.Sequence, b.Sequence) })
 }
 
+// logChecker merges the events of a room into one order per instance, and checks that order and its delivery.
+type logChecker struct {
+	room           *room
+	findings       *findings
+	viewChecker    *viewChecker
+	requestChecker *requestChecker
+	commandChecker *commandChecker
+}
+
 // buildLogs returns one log per room instance.
-func (r *room) buildLogs() []*eventLog {
+func (k *logChecker) buildLogs() []*eventLog {
 	logs := map[int64]*eventLog{}
-	for _, c := range r.clients {
+	for _, c := range k.room.clients {
 		if !c.hasJoined() {
 			continue
 		}
@@ -76,21 +85,21 @@ func (r *room) buildLogs() []*eventLog {
 		c.log = logs[instance]
 		c.log.clients = append(c.log.clients, c)
 		for _, record := range c.received {
-			r.addEvents(c.log, c, record, record.Received.Events...)
+			k.addEvents(c.log, c, record, record.Received.Events...)
 		}
 		for _, record := range c.applied {
-			r.addEvents(c.log, c, record, *record.Event)
+			k.addEvents(c.log, c, record, *record.Event)
 		}
 	}
-	if log := logs[r.audit.Audit.Instance]; log != nil {
-		r.addEvents(log, nil, r.audit, redactHidden(r.audit.Audit.Events)...)
+	if log := logs[k.room.audit.Audit.Instance]; log != nil {
+		k.addEvents(log, nil, k.room.audit, redactHidden(k.room.audit.Audit.Events)...)
 	}
 	return slices.SortedFunc(maps.Values(logs), func(a, b *eventLog) int { return cmp.Compare(a.instance, b.instance) })
 }
 
 // addEvents checks that all copies of an event are equal, or placeholders of a message. Of two that differ, the final order has
 // the audit's, or else the one with the higher epoch.
-func (r *room) addEvents(log *eventLog, receiver *client, record *history.Record, events ...protocol.Event) {
+func (k *logChecker) addEvents(log *eventLog, receiver *client, record *history.Record, events ...protocol.Event) {
 	for i := range events {
 		event := &events[i]
 		entry := log.entries[event.Sequence]
@@ -105,14 +114,14 @@ func (r *room) addEvents(log *eventLog, receiver *client, record *history.Record
 		if isFirstCopy {
 			continue
 		}
-		r.countCase(checkOneOrder)
+		k.findings.countCase(checkOneOrder)
 		if isPlaceholderOf(entry.Event, event) {
 			entry.Event = event
 		}
 		if !reflect.DeepEqual(entry.Event, event) && !isPlaceholderOf(event, entry.Event) {
-			r.reportViolation(checkOneOrder, receiver, evidence{entry.seen, record},
+			k.findings.reportViolation(checkOneOrder, receiver, evidence{entry.seen, record},
 				"sequence %d is both %s and %s", event.Sequence, formatJSON(entry.Event), formatJSON(event))
-			if record == r.audit || event.Epoch > entry.Epoch {
+			if record == k.room.audit || event.Epoch > entry.Epoch {
 				entry.Event, entry.seen = event, record
 			}
 		} else if record.Time < entry.seen.Time {
@@ -122,31 +131,31 @@ func (r *room) addEvents(log *eventLog, receiver *client, record *history.Record
 }
 
 // checkEventDelivery checks the order of the events that c received and applied.
-func (r *room) checkEventDelivery(c *client) {
-	r.checkReceivedEvents(c)
+func (k *logChecker) checkEventDelivery(c *client) {
+	k.checkReceivedEvents(c)
 	previous, last := c.attachments[0].welcome, c.getJoinWelcome().Sequence
 	for _, record := range c.applied {
-		r.countCase(checkNoGap)
-		r.countCase(checkNoDuplicate)
+		k.findings.countCase(checkNoGap)
+		k.findings.countCase(checkNoDuplicate)
 		sequence := record.Event.Sequence
 		if sequence <= last {
-			r.reportViolation(checkNoDuplicate, c, evidence{previous, record}, "applied sequence %d again after %d", sequence, last)
+			k.findings.reportViolation(checkNoDuplicate, c, evidence{previous, record}, "applied sequence %d again after %d", sequence, last)
 			continue
 		}
 		if sequence > last+1 {
-			r.reportViolation(checkNoGap, c, evidence{previous, record}, "applied sequence %d directly after %d", sequence, last)
+			k.findings.reportViolation(checkNoGap, c, evidence{previous, record}, "applied sequence %d directly after %d", sequence, last)
 		}
 		previous, last = record, sequence
 	}
 }
 
 // checkReceivedEvents finds a gap on the wire, which the SDK might hide by resuming again.
-func (r *room) checkReceivedEvents(c *client) {
+func (k *logChecker) checkReceivedEvents(c *client) {
 	lastByGeneration := map[uint64]uint64{}
 	for _, record := range c.received {
 		connection := c.connections[record.Generation]
 		if welcome := record.Received.Welcome; welcome != nil {
-			r.checkNotWithdrawn(c, connection, record)
+			k.checkNotWithdrawn(c, connection, record)
 			switch resume := connection.hello.Sent.Hello.Resume; {
 			case record != connection.firstWelcome:
 				lastByGeneration[record.Generation] = c.getAppliedSequence(record.Time)
@@ -159,7 +168,7 @@ func (r *room) checkReceivedEvents(c *client) {
 		for _, event := range record.Received.Events {
 			last := lastByGeneration[record.Generation]
 			if event.Sequence > last+1 {
-				r.reportViolation(checkNoGap, c, evidence{connection.hello, record}, "received sequence %d directly after %d", event.Sequence, last)
+				k.findings.reportViolation(checkNoGap, c, evidence{connection.hello, record}, "received sequence %d directly after %d", event.Sequence, last)
 			}
 			lastByGeneration[record.Generation] = max(last, event.Sequence)
 		}
@@ -168,7 +177,7 @@ func (r *room) checkReceivedEvents(c *client) {
 
 // checkNotWithdrawn checks that a welcome's sequence includes every event that its sender must know.
 // checkDurability judges the observer's welcome. A replica that is not the owner may lag.
-func (r *room) checkNotWithdrawn(c *client, connection *connection, record *history.Record) {
+func (k *logChecker) checkNotWithdrawn(c *client, connection *connection, record *history.Record) {
 	welcome, epoch := record.Received.Welcome, record.Received.Epoch
 	next := c.log.entries[welcome.Sequence+1]
 	if next == nil || c.Observer || welcome.RoomInstance != c.log.instance {
@@ -176,14 +185,14 @@ func (r *room) checkNotWithdrawn(c *client, connection *connection, record *hist
 	}
 	// An owner whose commit has an unknown outcome does not know an event that only its successor has sent.
 	if next.Epoch < epoch || next.Epoch == epoch && getTime(next.sentByCommitter) < connection.hello.Time {
-		r.reportViolation(checkOneOrder, c, evidence{next.seen, connection.hello, record},
+		k.findings.reportViolation(checkOneOrder, c, evidence{next.seen, connection.hello, record},
 			"event %d of epoch %d was withdrawn: the log of epoch %d ends at %d", next.Sequence, next.Epoch, epoch, welcome.Sequence)
 	}
 }
 
 // checkDurability checks that the observer and the store have every event that was seen before the
 // end of the quiet period. A room instance may disappear once it has no live client.
-func (r *room) checkDurability(log *eventLog) {
+func (k *logChecker) checkDurability(log *eventLog) {
 	checkView := func(view *history.Record, instance int64, sequence uint64) {
 		if instance != log.instance {
 			if !slices.ContainsFunc(log.clients, func(c *client) bool { return c.end >= view.Time }) {
@@ -192,27 +201,27 @@ func (r *room) checkDurability(log *eventLog) {
 			sequence = 0
 		}
 		for _, entry := range log.listEntries() {
-			if entry.seen.Time > r.quiet.end {
+			if entry.seen.Time > k.room.quiet.end {
 				continue
 			}
 			check := checkOneOrder
 			if entry.Participant != nil || entry.request != nil && len(entry.request.outcomes) > 0 {
-				check = r.selectDurabilityCheck(entry.seen.Time)
+				check = k.room.selectDurabilityCheck(entry.seen.Time)
 			}
-			r.countCase(check)
+			k.findings.countCase(check)
 			if entry.Sequence > sequence {
-				r.reportViolation(check, entry.client, evidence{entry.seen, view},
+				k.findings.reportViolation(check, entry.client, evidence{entry.seen, view},
 					"event %d is lost: the final log of room instance %d ends at %d", entry.Sequence, log.instance, sequence)
 			}
 		}
 	}
-	for _, c := range r.clients {
+	for _, c := range k.room.clients {
 		if c.Observer && c.hasJoined() {
 			checkView(c.attachments[0].welcome, c.getJoinWelcome().RoomInstance, c.getJoinWelcome().Sequence)
 		}
 	}
-	if audit := r.audit.Audit; !audit.Skipped {
-		checkView(r.audit, audit.Instance, audit.Sequence)
+	if audit := k.room.audit.Audit; !audit.Skipped {
+		checkView(k.room.audit, audit.Instance, audit.Sequence)
 	}
 }
 
@@ -228,31 +237,33 @@ func (r *room) selectDurabilityCheck(saved history.Time) checkID {
 
 // checkEpochOwners checks that one node incarnation sent all welcomes, events and outcomes of an epoch, and that
 // only owners sent events and final outcomes.
-func (r *room) checkEpochOwners() {
-	r.epochOwners = map[int64]*connection{}
-	for _, c := range r.clients {
+// It returns the first welcomed connection of each epoch.
+func (k *logChecker) checkEpochOwners() map[int64]*connection {
+	epochOwners := map[int64]*connection{}
+	for _, c := range k.room.clients {
 		for _, record := range c.received {
 			message, sender := record.Received, c.connections[record.Generation]
 			if message.Welcome == nil && message.Outcome == nil && message.Events == nil {
 				continue
 			}
-			r.countCase(checkOneOwner)
+			k.findings.countCase(checkOneOwner)
 			if getTime(sender.firstWelcome) > record.Time {
-				r.reportViolation(checkOneOwner, c, evidence{sender.hello, record}, "%s sent an event or an outcome without a welcome", sender.hello.URL)
+				k.findings.reportViolation(checkOneOwner, c, evidence{sender.hello, record}, "%s sent an event or an outcome without a welcome", sender.hello.URL)
 				continue
 			}
 			if message.Epoch == 0 {
 				if outcome := message.Outcome; message.Events != nil || outcome != nil && (outcome.Error == nil || outcome.Error.IsFinal()) {
-					r.reportViolation(checkOneOwner, c, evidence{sender.lastWelcome, record}, "%s sent an event or a final outcome without an epoch", sender.getNode().Name)
+					k.findings.reportViolation(checkOneOwner, c, evidence{sender.lastWelcome, record}, "%s sent an event or a final outcome without an epoch", sender.getNode().Name)
 				}
 				continue
 			}
-			owner := cmp.Or(r.epochOwners[message.Epoch], sender)
-			r.epochOwners[message.Epoch] = owner
+			owner := cmp.Or(epochOwners[message.Epoch], sender)
+			epochOwners[message.Epoch] = owner
 			if a, b := owner.getNode(), sender.getNode(); a.Name != b.Name || a.Incarnation != b.Incarnation {
-				r.reportViolation(checkOneOwner, c, evidence{owner.firstWelcome, sender.firstWelcome, record},
+				k.findings.reportViolation(checkOneOwner, c, evidence{owner.firstWelcome, sender.firstWelcome, record},
 					"epoch %d has two owners: %s (%s) and %s (%s)", message.Epoch, a.Name, a.Incarnation, b.Name, b.Incarnation)
 			}
 		}
 	}
+	return epochOwners
 }

@@ -16,13 +16,13 @@ const (
 )
 
 // countOutageLoss returns how many packets of a gap were due in the subscriptions that had an outage
-// within vicinity.
-func (r *room) countOutageLoss(s *stream, missing gap, vicinity interval) (count uint64) {
+// within paddedPeriod.
+func (k *packetChecker) countOutageLoss(s *stream, missing gap, paddedPeriod interval) (count uint64) {
 	for _, subscription := range s.subscriptions {
 		// The outage that a join or a leave causes only touches an active period.
-		inner := subscription.active.intersect(vicinity).expand(-1)
+		inner := subscription.active.intersect(paddedPeriod).expand(-1)
 		if s.subscriber.mediaOutages.overlaps(inner) || s.track.publisher.mediaOutages.overlaps(inner) {
-			count += r.countMissing(s.track, missing, s.findDuePeriod(subscription, missing).subtract(s.findShedPeriods()))
+			count += k.room.countMissing(s.track, missing, s.findDuePeriod(subscription, missing).subtract(s.findShedPeriods()))
 		}
 	}
 	return count
@@ -109,4 +109,25 @@ func (g gap) narrowRun(run history.PacketRun) history.PacketRun {
 func interpolateSendTime(run history.PacketRun, number uint64) history.Time {
 	fraction := float64(number-run.First) / float64(max(run.Last-run.First, 1))
 	return run.FirstSent + time.Duration(fraction*float64(run.LastSent-run.FirstSent))
+}
+
+// isGapUnexplained reports whether a gap has audio, or settleTimeout of video, that was due outside all faults and moves.
+func (k *packetChecker) isGapUnexplained(s *stream, missing gap) bool {
+	publisher := s.track.publisher
+	if s.subscriber.Lossy || publisher.Lossy {
+		return false
+	}
+	var due intervalSet
+	for _, subscription := range s.subscriptions {
+		start := subscription.start.seen + settleTimeout
+		if s.excluded.overlaps(interval{subscription.start.seen, subscription.active.start}) {
+			start = max(start, subscription.active.start+observationMargin)
+		}
+		settled := interval{start, subscription.active.end - observationMargin}
+		due = append(due, settled.intersect(missing.sent).subtract(s.subscriber.explainedOutages, publisher.explainedOutages, k.faultModel.moves, s.pauses.expand(observationMargin), s.declined.expand(observationMargin))...)
+	}
+	if due = due.intersect(s.track.sending...); s.track.isVideo {
+		return due.reachesSettleTimeout()
+	}
+	return due.sumDurations() > 0
 }

@@ -10,9 +10,16 @@ import (
 // UnaffectedAckWindow is how long after the start of a node fault a request counts in UnaffectedRooms.Ack.
 const UnaffectedAckWindow = 2 * time.Second
 
+// meter derives a room's latencies, interruptions and playout. It judges nothing.
+type meter struct {
+	room       *room
+	findings   *findings
+	faultModel *faultModel
+}
+
 // measureClient adds the measurements of c that no check produces.
-func (r *room) measureClient(c *client) {
-	measurements := &r.result.Measurements
+func (k *meter) measureClient(c *client) {
+	measurements := &k.findings.result.Measurements
 	measurements.Participants++
 	for i, attachment := range c.attachments[1:] {
 		measurements.Resumes++
@@ -26,7 +33,7 @@ func (r *room) measureClient(c *client) {
 	}
 	measurements.Publish = append(measurements.Publish, c.listPublishTimes()...)
 	measurements.Unmute = append(measurements.Unmute, c.listUnmuteTimes()...)
-	measurements.Playout.add(r.measurePlayout(c))
+	measurements.Playout.add(k.measurePlayout(c))
 }
 
 // listPublishTimes returns the times from a publish call to usable media at c. It covers the tracks that
@@ -60,21 +67,21 @@ func (c *client) listAcknowledged(periods intervalSet) []*request {
 }
 
 // measureIfUnaffected counts the room if nodes had faults but its owner never did. It follows checkStreams.
-func (r *room) measureIfUnaffected() {
+func (k *meter) measureIfUnaffected() {
 	var windows intervalSet
-	for _, fault := range r.faults {
+	for _, fault := range k.room.faults {
 		if fault.Node != "" {
 			windows = append(windows, interval{fault.Start, fault.Start + UnaffectedAckWindow})
 		}
 	}
-	if windows = mergeIntervals(windows...); len(windows) == 0 || len(r.findOwnerFaults()) > 0 {
+	if windows = mergeIntervals(windows...); len(windows) == 0 || len(k.faultModel.findOwnerFaults()) > 0 {
 		return
 	}
-	unaffected := UnaffectedRooms{RoomCount: 1, PacketsLost: r.result.Measurements.PacketsLost}
-	for _, c := range r.clients {
+	unaffected := UnaffectedRooms{RoomCount: 1, PacketsLost: k.findings.result.Measurements.PacketsLost}
+	for _, c := range k.room.clients {
 		unaffected.Ack = append(unaffected.Ack, c.listAckTimes(windows)...)
 	}
-	r.result.Measurements.Unaffected = unaffected
+	k.findings.result.Measurements.Unaffected = unaffected
 }
 
 // findJoinEnd returns when the transport was up and every track that was live at the join call had
@@ -98,4 +105,14 @@ func (c *client) findJoinEnd() history.Time {
 		}
 	}
 	return joined
+}
+
+// measureLayers counts each complete frame of the measured phase as one mean frame interval.
+func (k *meter) measureLayers(s *stream) (times LayerTimes) {
+	for _, record := range s.runs {
+		if run := record.Packets; run.Height != 0 && k.room.isMeasured(run) {
+			times.add(LayerTimes{run.Height: time.Duration(run.Last-run.First+1) * s.track.computeFrameInterval()})
+		}
+	}
+	return times
 }

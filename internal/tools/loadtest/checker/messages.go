@@ -46,68 +46,77 @@ func (p *replay) applyMessageEntry(entry *logEntry) {
 	if entry.Identity == "" {
 		return
 	}
-	p.countCase(checkMessages)
+	p.findings.countCase(checkMessages)
 	if p.state[entry.Identity] == nil && p.exact {
-		p.reportViolation(checkMessages, nil, evidence{entry.seen}, "message %d follows the end of the session of its sender %q", entry.Sequence, entry.Identity)
+		p.findings.reportViolation(checkMessages, nil, evidence{entry.seen}, "message %d follows the end of the session of its sender %q", entry.Sequence, entry.Identity)
 	}
-	entry.client = p.findClient(p.state[entry.Identity])
-	p.linkRequest(entry)
+	entry.client = p.room.findClient(p.state[entry.Identity])
+	p.requestChecker.linkRequest(entry)
 	p.checkMessageGroup(entry)
 }
 
+// messageChecker checks that no connection carries a message or a participant that its client may not know of.
+type messageChecker struct {
+	room     *room
+	findings *findings
+}
+
 // checkReceivedMessages checks everything on c's connections, whether or not its SDK has accepted it.
-func (r *room) checkReceivedMessages(c *client) {
+func (k *messageChecker) checkReceivedMessages(c *client) {
 	pages := map[uint64][]*protocol.Message{}
-	lossy := lossyReceiver{room: r, client: c, received: map[string]*history.Record{}, sequenceByGeneration: map[uint64]uint64{}}
+	lossy := lossyReceiver{
+		room: k.room, findings: k.findings, messageChecker: k, client: c,
+		received: map[string]*history.Record{}, sequenceByGeneration: map[uint64]uint64{},
+	}
 	for _, record := range c.received {
 		for _, event := range record.Received.Events {
-			r.checkEventAudience(c, record, event)
+			k.checkEventAudience(c, record, event)
 		}
 		lossy.checkRecord(record)
 		if page := record.Received.History; page != nil {
 			// The owner reads a page for the group that the client is in at some time between the query and the reply.
 			candidates := c.log.assignments.listBetween(c.getAppliedSequence(getTime(c.historyQueries[page.ID])), lossy.sequenceByGeneration[record.Generation])
-			r.checkAudience(c, record, candidates, page.Messages...)
+			k.checkAudience(c, record, candidates, page.Messages...)
 			if pages[page.ID] = append(pages[page.ID], page.Messages...); !page.Partial && page.Error == nil {
-				r.checkPage(c, record, candidates, pages[page.ID])
+				k.checkPage(c, record, candidates, pages[page.ID])
 			}
 		}
 	}
 }
 
 // checkAudience requires that c is in the audience of each message under one of candidates.
-func (r *room) checkAudience(c *client, record *history.Record, candidates []assignment, messages ...*protocol.Message) {
+func (k *messageChecker) checkAudience(c *client, record *history.Record, candidates []assignment, messages ...*protocol.Message) {
 	for _, message := range messages {
-		r.countCase(checkMessages)
+		k.findings.countCase(checkMessages)
 		switch {
 		case slices.ContainsFunc(candidates, func(groups assignment) bool { return c.isInAudience(message, groups) }):
 		case message.To != nil:
-			r.reportViolation(checkMessages, c, evidence{record}, "it was sent a private message from %q to %q", message.From, message.To)
+			k.findings.reportViolation(checkMessages, c, evidence{record}, "it was sent a private message from %q to %q", message.From, message.To)
 		default:
-			r.reportViolation(checkMessages, c, evidence{record}, "it was sent a message from %q for the group %s, which it is not in", message.From, message.Group)
+			k.findings.reportViolation(checkMessages, c, evidence{record}, "it was sent a message from %q for the group %s, which it is not in", message.From, message.Group)
 		}
 	}
 }
 
-func (r *room) checkEventAudience(c *client, record *history.Record, event protocol.Event) {
+func (k *messageChecker) checkEventAudience(c *client, record *history.Record, event protocol.Event) {
 	groups := c.log.assignments.getAt(event.Sequence)
 	if event.Message != nil {
-		r.checkAudience(c, record, []assignment{groups}, event.Message)
+		k.checkAudience(c, record, []assignment{groups}, event.Message)
 	} else if entry := c.log.entries[event.Sequence]; event.Type == protocol.EventSkipped && entry.Message != nil && c.isInAudience(entry.Message, groups) {
-		r.reportViolation(checkMessages, c, evidence{entry.seen, record}, "it was sent a placeholder for message %d, although it is in the audience", event.Sequence)
+		k.findings.reportViolation(checkMessages, c, evidence{entry.seen, record}, "it was sent a placeholder for message %d, although it is in the audience", event.Sequence)
 	}
 }
 
 // checkPage requires exactly the selected messages of the log, up to the page's end. The last page reaches at least
 // the last event that c had applied when it asked.
-func (r *room) checkPage(c *client, record *history.Record, candidates []assignment, messages []*protocol.Message) {
+func (k *messageChecker) checkPage(c *client, record *history.Record, candidates []assignment, messages []*protocol.Message) {
 	page := record.Received.History
 	sent := c.historyQueries[page.ID]
 	if sent == nil {
-		r.reportViolation(checkMessages, c, evidence{record}, "it was sent page %d without a query", page.ID)
+		k.findings.reportViolation(checkMessages, c, evidence{record}, "it was sent page %d without a query", page.ID)
 		return
 	}
-	r.countCase(checkMessages)
+	k.findings.countCase(checkMessages)
 	query, end := sent.Sent.History, page.Next
 	if end == 0 {
 		end = c.getAppliedSequence(sent.Time)
@@ -122,7 +131,7 @@ func (r *room) checkPage(c *client, record *history.Record, candidates []assignm
 			return
 		}
 	}
-	r.reportViolation(checkMessages, c, evidence{sent, record}, "its page of the history has the messages %v, expected %v and their events' content",
+	k.findings.reportViolation(checkMessages, c, evidence{sent, record}, "its page of the history has the messages %v, expected %v and their events' content",
 		listSequences(messages), listSequences(expected))
 }
 
@@ -150,8 +159,10 @@ func listSequences(messages []*protocol.Message) (sequences []uint64) {
 
 // lossyReceiver follows the records of one client. The workload gives each message its own data.
 type lossyReceiver struct {
-	*room
-	client *client
+	room           *room
+	findings       *findings
+	messageChecker *messageChecker
+	client         *client
 	// received is keyed by data.
 	received map[string]*history.Record
 	// sequenceByGeneration has the last event or welcome on each connection.
@@ -170,19 +181,19 @@ func (l *lossyReceiver) checkRecord(record *history.Record) {
 	}
 	// An owner relays a lossy message before the events of its next commit.
 	groups := l.client.log.assignments.getAt(l.sequenceByGeneration[record.Generation])
-	l.checkAudience(l.client, record, []assignment{groups}, record.Received.Lossy...)
+	l.messageChecker.checkAudience(l.client, record, []assignment{groups}, record.Received.Lossy...)
 	for _, message := range record.Received.Lossy {
-		sent := l.lossyMessages[message.Data]
-		if sent == nil || !reflect.DeepEqual(*message, protocol.Message{From: l.clients[sent.Client-1].Identity, MessageContent: groups.addressMessage(message.From, *sent.Sent.Lossy)}) {
-			l.reportViolation(checkMessages, l.client, evidence{sent, record}, "it was sent a lossy message that %q has not sent", message.From)
+		sent := l.room.lossyMessages[message.Data]
+		if sent == nil || !reflect.DeepEqual(*message, protocol.Message{From: l.room.clients[sent.Client-1].Identity, MessageContent: groups.addressMessage(message.From, *sent.Sent.Lossy)}) {
+			l.findings.reportViolation(checkMessages, l.client, evidence{sent, record}, "it was sent a lossy message that %q has not sent", message.From)
 			continue
 		}
 		if first := l.received[message.Data]; first != nil {
-			l.reportViolation(checkMessages, l.client, evidence{sent, first, record}, "it was sent a lossy message twice")
+			l.findings.reportViolation(checkMessages, l.client, evidence{sent, first, record}, "it was sent a lossy message twice")
 		}
 		l.received[message.Data] = record
-		if end := l.clients[sent.Client-1].findSessionEnd(); end != nil && end.Sequence <= l.sequenceByGeneration[record.Generation] {
-			l.reportViolation(checkMessages, l.client, evidence{sent, end.seen, record}, "it was sent a lossy message of %q after the end of that session", message.From)
+		if end := l.room.clients[sent.Client-1].findSessionEnd(); end != nil && end.Sequence <= l.sequenceByGeneration[record.Generation] {
+			l.findings.reportViolation(checkMessages, l.client, evidence{sent, end.seen, record}, "it was sent a lossy message of %q after the end of that session", message.From)
 		}
 	}
 }

@@ -13,23 +13,23 @@ func (p *replay) checkRestrictions(entry *logEntry) {
 		p.moderatorMutes[entry.Identity] = entry
 	}
 	participant, requested := p.state[entry.Identity], entry.getRequestTime()
-	if participant == nil || requested == 0 || len(p.commands.originals) == 0 {
+	if participant == nil || requested == 0 || len(p.room.commands.originals) == 0 {
 		return
 	}
 	for _, track := range participant.Tracks {
 		if track.Kind.IsVideo() {
 			continue
 		}
-		p.countCase(checkModeration)
-		if withdrawal := p.commands.findInEffect(entry.Identity, interval{requested, entry.seen.Time}, history.WithdrawGrant, history.RestoreGrant); withdrawal != nil {
-			p.reportViolation(checkModeration, entry.client, evidence{withdrawal, entry.seen}, "it has track %s at sequence %d without the audio grant", track.ID, entry.Sequence)
+		p.findings.countCase(checkModeration)
+		if withdrawal := p.room.commands.findInEffect(entry.Identity, interval{requested, entry.seen.Time}, history.WithdrawGrant, history.RestoreGrant); withdrawal != nil {
+			p.findings.reportViolation(checkModeration, entry.client, evidence{withdrawal, entry.seen}, "it has track %s at sequence %d without the audio grant", track.ID, entry.Sequence)
 		}
 		mute := p.moderatorMutes[entry.Identity]
 		if mute == nil || track.Muted {
 			continue
 		}
 		if entry.Type != protocol.EventUnmuted || entry.client == nil || !entry.client.hasReceivedSequence(mute.Sequence, requested) {
-			p.reportViolation(checkModeration, entry.client, evidence{mute.seen, entry.seen},
+			p.findings.reportViolation(checkModeration, entry.client, evidence{mute.seen, entry.seen},
 				"event %d lifted the moderator's mute for track %s, although the user had not chosen that", entry.Sequence, track.ID)
 		}
 		delete(p.moderatorMutes, entry.Identity)
@@ -44,36 +44,36 @@ func (c *client) hasReceivedSequence(sequence uint64, at history.Time) bool {
 }
 
 // checkAdmission checks the outcome of a join against the bans and removals of its identity.
-func (r *room) checkAdmission(c *client) {
+func (k *commandChecker) checkAdmission(c *client) {
 	if c.joinReturn == nil {
 		return
 	}
 	joining, records := interval{c.joinCall.Time, c.joinReturn.Time}, evidence{c.joinCall, c.joinReturn}
-	if len(r.commands.originals) > 0 {
-		r.countCase(checkModeration)
+	if len(k.room.commands.originals) > 0 {
+		k.findings.countCase(checkModeration)
 	}
-	wasBanned := r.commands.hasCommand(c.Identity, history.Ban, interval{0, joining.end})
+	wasBanned := k.room.commands.hasCommand(c.Identity, history.Ban, interval{0, joining.end})
 	switch refusal := c.joinReturn.Error; {
 	case refusal == nil:
-		if ban := r.commands.findInEffect(c.Identity, joining, history.Ban, history.Unban); ban != nil {
-			r.reportViolation(checkModeration, c, append(records, ban), "it joined although it is banned")
-		} else if removal := r.findRemovalOfToken(c); removal != nil {
-			r.reportViolation(checkModeration, c, append(records, removal), "it joined with the token of a session that was removed")
+		if ban := k.room.commands.findInEffect(c.Identity, joining, history.Ban, history.Unban); ban != nil {
+			k.findings.reportViolation(checkModeration, c, append(records, ban), "it joined although it is banned")
+		} else if removal := k.findRemovalOfToken(c); removal != nil {
+			k.findings.reportViolation(checkModeration, c, append(records, removal), "it joined with the token of a session that was removed")
 		}
 	case refusal.Code == protocol.CodeBanned:
-		if unban := r.commands.findInEffect(c.Identity, joining, history.Unban, history.Ban); !wasBanned || unban != nil {
-			r.reportViolation(checkModeration, c, append(records, unban), "it was refused although it is not banned")
+		if unban := k.room.commands.findInEffect(c.Identity, joining, history.Unban, history.Ban); !wasBanned || unban != nil {
+			k.findings.reportViolation(checkModeration, c, append(records, unban), "it was refused although it is not banned")
 		}
 	case refusal.Code == protocol.CodeTokenRevoked:
-		if !wasBanned && !r.commands.hasCommand(c.Identity, history.Remove, interval{0, joining.end}) {
-			r.reportViolation(checkModeration, c, records, "its token was revoked without a removal")
+		if !wasBanned && !k.room.commands.hasCommand(c.Identity, history.Remove, interval{0, joining.end}) {
+			k.findings.reportViolation(checkModeration, c, records, "its token was revoked without a removal")
 		}
 	}
 }
 
 // findRemovalOfToken returns the end of a removed session that had used the token of c before c joined, or nil.
-func (r *room) findRemovalOfToken(c *client) *history.Record {
-	for _, other := range r.clients {
+func (k *commandChecker) findRemovalOfToken(c *client) *history.Record {
+	for _, other := range k.room.clients {
 		if c.TokenID != 0 && other.TokenID == c.TokenID && other.Identity == c.Identity &&
 			getTime(other.ended) < c.joinCall.Time && other.getEndCode() == protocol.CodeSessionRemoved {
 			return other.ended

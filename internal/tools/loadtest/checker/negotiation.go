@@ -29,37 +29,43 @@ var legalTransitions = [][3]string{
 	{stateHaveRemoteOffer, "local-answer", stateStable},
 }
 
-func (r *room) checkNegotiation(c *client) {
-	r.checkTransitions(c)
+// negotiationChecker checks offers, answers and collisions.
+type negotiationChecker struct {
+	findings   *findings
+	faultModel *faultModel
+}
+
+func (k *negotiationChecker) checkNegotiation(c *client) {
+	k.checkTransitions(c)
 	for i, o := range c.signaling.offers {
-		r.checkOfferRoles(c, o)
-		r.checkOfferOutcome(c, o)
+		k.checkOfferRoles(c, o)
+		k.checkOfferOutcome(c, o)
 		if o.outcome != protocol.OfferAnswered && o.outcome != protocol.OfferRejected {
-			r.checkIntentCarried(c, o, c.signaling.offers[i+1:])
+			k.checkIntentCarried(c, o, c.signaling.offers[i+1:])
 		}
 		if o.collided != nil {
-			r.checkCollision(c, o)
+			k.checkCollision(c, o)
 		}
 	}
 }
 
-func (r *room) checkTransitions(c *client) {
+func (k *negotiationChecker) checkTransitions(c *client) {
 	lastByTransport := map[uint64]*history.Record{}
 	for _, record := range c.signaling.transitions {
-		r.countCase(checkTransitions)
+		k.findings.countCase(checkTransitions)
 		transition, state := record.Transition, stateStable
 		last := lastByTransport[transition.TransportID]
 		if last != nil && !c.signaling.hasBecomePrimary(transition.TransportID, interval{last.Time, record.Time}) {
 			state = last.Transition.To
 		}
 		if transition.From != state || !slices.Contains(legalTransitions, [3]string{state, transition.Operation, transition.To}) {
-			r.reportViolation(checkTransitions, c, evidence{last, record},
+			k.findings.reportViolation(checkTransitions, c, evidence{last, record},
 				"%s from %s to %s is illegal in state %s", transition.Operation, transition.From, transition.To, state)
 		}
 		if transition.Operation == operationRollback {
-			r.result.Measurements.Rollbacks++
+			k.findings.result.Measurements.Rollbacks++
 			if transition.Cause != protocol.OfferCollided && transition.Cause != protocol.OfferRejected {
-				r.reportViolation(checkTransitions, c, evidence{record}, "the rollback of offer %d has the cause %q", transition.OfferID, transition.Cause)
+				k.findings.reportViolation(checkTransitions, c, evidence{record}, "the rollback of offer %d has the cause %q", transition.OfferID, transition.Cause)
 			}
 		}
 		lastByTransport[transition.TransportID] = record
@@ -73,47 +79,47 @@ func (s *signaling) hasBecomePrimary(transportID uint64, period interval) bool {
 }
 
 // checkOfferRoles checks that only the client rolls back, and only with a cause.
-func (r *room) checkOfferRoles(c *client, o *offer) {
+func (k *negotiationChecker) checkOfferRoles(c *client, o *offer) {
 	records := evidence{o.sent, o.collided, o.rollback, o.reply}
 	switch {
 	case o.overtaken != nil:
-		r.reportViolation(checkTransitions, c, evidence{o.overtaken.sent, o.sent},
+		k.findings.reportViolation(checkTransitions, c, evidence{o.overtaken.sent, o.sent},
 			"the %v sent offer %d while its offer %d was outstanding", o.side, o.id, o.overtaken.id)
 	case o.side == serverSide && o.outcome == protocol.OfferCollided:
-		r.reportViolation(checkTransitions, c, records, "the polite client dropped the server's offer %d", o.id)
+		k.findings.reportViolation(checkTransitions, c, records, "the polite client dropped the server's offer %d", o.id)
 	case o.collided != nil && o.outcome == protocol.OfferAnswered:
-		r.reportViolation(checkTransitions, c, records, "the impolite server answered offer %d, which crossed its own", o.id)
+		k.findings.reportViolation(checkTransitions, c, records, "the impolite server answered offer %d, which crossed its own", o.id)
 	case o.rollback != nil && o.collided == nil && o.outcome != protocol.OfferRejected:
-		r.reportViolation(checkTransitions, c, records, "the client rolled back offer %d without a collision or a rejection", o.id)
+		k.findings.reportViolation(checkTransitions, c, records, "the client rolled back offer %d without a collision or a rejection", o.id)
 	}
 }
 
-func (r *room) checkOfferOutcome(c *client, o *offer) {
-	r.countCase(checkOffers)
+func (k *negotiationChecker) checkOfferOutcome(c *client, o *offer) {
+	k.findings.countCase(checkOffers)
 	if o.mismatch != "" {
-		r.reportViolation(checkCollision, c, evidence{o.sent, o.reply}, "the answer to the %v's offer %d does not match: %s", o.side, o.id, o.mismatch)
+		k.findings.reportViolation(checkCollision, c, evidence{o.sent, o.reply}, "the answer to the %v's offer %d does not match: %s", o.side, o.id, o.mismatch)
 	}
 	outstanding := interval{o.sent.Time, min(getTime(o.reply), getTime(o.rollback), c.end)}
-	pending, found := outstanding.subtract(c.outages, r.findUnusablePeriods(o.transport)).findLasting(settleTimeout)
+	pending, found := outstanding.subtract(c.outages, k.findUnusablePeriods(o.transport)).findLasting(settleTimeout)
 	if found && o.isOutstanding() {
-		r.reportViolation(checkOffers, c, evidence{o.sent, o.superseded}, "the %v's offer %d had no outcome after %v", o.side, o.id, pending.end-o.sent.Time)
+		k.findings.reportViolation(checkOffers, c, evidence{o.sent, o.superseded}, "the %v's offer %d had no outcome after %v", o.side, o.id, pending.end-o.sent.Time)
 	} else if o.side == clientSide && o.collided == nil && slices.ContainsFunc(o.transport.primaryPeriods.intersect(outstanding), c.exceedsSettleTimeout) {
-		r.reportViolation(checkOffers, c, evidence{o.sent, o.reply, o.superseded}, "the client's offer %d had no outcome for over %v without a fault", o.id, settleTimeout)
+		k.findings.reportViolation(checkOffers, c, evidence{o.sent, o.reply, o.superseded}, "the client's offer %d had no outcome for over %v without a fault", o.id, settleTimeout)
 	}
 }
 
 // findUnusablePeriods returns when t was neither primary nor linked.
-func (r *room) findUnusablePeriods(t *transport) intervalSet {
-	return interval{0, never}.subtract(t.primaryPeriods, r.findLinkedPeriods(t))
+func (k *negotiationChecker) findUnusablePeriods(t *transport) intervalSet {
+	return interval{0, never}.subtract(t.primaryPeriods, k.faultModel.findLinkedPeriods(t))
 }
 
 // checkIntentCarried checks that each change of a rolled-back offer is offered again on its transport, and that
 // the next primary transport gets each track of a superseded offer, unless the application withdraws it.
-func (r *room) checkIntentCarried(c *client, o *offer, laterOffers []*offer) {
-	checkTrack := func(trackID string, discarded, carried *history.Record, excused intervalSet) {
+func (k *negotiationChecker) checkIntentCarried(c *client, o *offer, laterOffers []*offer) {
+	checkTrack := func(trackID string, discarded, carried *history.Record, exempt intervalSet) {
 		pending := interval{discarded.Time, min(getTime(carried), c.findWithdrawal(trackID), c.end)}
-		if pending.subtract(c.signalingOutages, excused).reachesSettleTimeout() {
-			r.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
+		if pending.subtract(c.signalingOutages, exempt).reachesSettleTimeout() {
+			k.findings.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
 				"track %s of the discarded offer %d was not offered again for %v", trackID, o.id, pending.duration())
 		}
 	}
@@ -133,7 +139,7 @@ func (r *room) checkIntentCarried(c *client, o *offer, laterOffers []*offer) {
 			return later.transport == o.transport && slices.Contains(later.trackIDs, trackID) == isOffered
 		})
 	}
-	unusable := r.findUnusablePeriods(o.transport)
+	unusable := k.findUnusablePeriods(o.transport)
 	for _, trackID := range subtractIDs(o.trackIDs, o.negotiatedTrackIDs) {
 		checkTrack(trackID, discarded, findOffer(trackID, true), unusable)
 	}
@@ -141,7 +147,7 @@ func (r *room) checkIntentCarried(c *client, o *offer, laterOffers []*offer) {
 		carried := findOffer(trackID, false)
 		pending := interval{discarded.Time, min(getTime(carried), c.end)}
 		if pending.subtract(c.signalingOutages, unusable).reachesSettleTimeout() {
-			r.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
+			k.findings.reportViolation(checkOffers, c, evidence{o.sent, discarded, carried},
 				"the removal of track %s by the discarded offer %d was not offered again for %v", trackID, o.id, pending.duration())
 		}
 	}
@@ -172,8 +178,8 @@ func (c *client) findWithdrawal(trackID string) history.Time {
 
 // checkCollision times the collision of the client's offer o. The server's offer left half a round
 // trip before it arrived.
-func (r *room) checkCollision(c *client, o *offer) {
-	r.countCase(checkCollision)
+func (k *negotiationChecker) checkCollision(c *client, o *offer) {
+	k.findings.countCase(checkCollision)
 	period := interval{min(o.sent.Time, o.collided.Time-c.RTT/2), getTime(o.settled)}
 	if o.reply != nil {
 		period.end = max(period.end, o.reply.Time)
@@ -181,18 +187,18 @@ func (r *room) checkCollision(c *client, o *offer) {
 	pending := interval{period.start, min(period.end, c.end)}
 	var unusable intervalSet
 	if o.isPassiveCollision {
-		unusable = r.findUnusablePeriods(o.transport)
+		unusable = k.findUnusablePeriods(o.transport)
 	}
 	if pending.subtract(c.signalingOutages, unusable).reachesSettleTimeout() || !o.isPassiveCollision && c.exceedsSettleTimeout(pending) {
-		r.reportViolation(checkCollision, c, evidence{o.sent, o.collided, o.rollback, o.reply, o.settled},
+		k.findings.reportViolation(checkCollision, c, evidence{o.sent, o.collided, o.rollback, o.reply, o.settled},
 			"the collision of offer %d was unsettled for %v", o.id, pending.duration())
 	} else if pending.subtract(unusable).reachesSettleTimeout() {
-		r.countExemption(exemptLateCollision)
+		k.findings.countExemption(exemptLateCollision)
 	}
 	if o.isPassiveCollision {
 		return // no user waits for it
 	}
-	measurements := &r.result.Measurements
+	measurements := &k.findings.result.Measurements
 	measurements.Collisions++
 	switch {
 	case o.settled == nil:

@@ -12,20 +12,20 @@ import (
 
 // checkRealTimeOrder checks that the log is a linearization of the joins and requests. Each accepted
 // change names its own position, so one backward pass decides that without a search.
-func (r *room) checkRealTimeOrder(log *eventLog) {
+func (k *requestChecker) checkRealTimeOrder(log *eventLog) {
 	var earliest *history.Record // the first copy or acknowledgement of any later sequence
 	nextByClient := map[*client]*logEntry{}
 	for _, entry := range slices.Backward(log.listEntries()) {
 		sent, acknowledgement := entry.getOperation()
 		if sent != nil {
-			r.countCase(checkRealTime)
+			k.findings.countCase(checkRealTime)
 			if getTime(earliest) < sent.Time {
-				r.reportViolation(checkRealTime, entry.client, evidence{earliest, sent, entry.seen},
+				k.findings.reportViolation(checkRealTime, entry.client, evidence{earliest, sent, entry.seen},
 					"the change at sequence %d was first sent after a later one had been acknowledged or seen", entry.Sequence)
 			}
 			// checkAcknowledgement covers the requests that have one.
 			if entry.request == nil || acknowledgement == nil {
-				r.checkFenced(entry.client, sent, cmp.Or(acknowledgement, entry.seen), entry.Epoch)
+				k.checkFenced(entry.client, sent, cmp.Or(acknowledgement, entry.seen), entry.Epoch)
 			}
 		}
 		for _, record := range []*history.Record{entry.seen, acknowledgement} {
@@ -37,18 +37,18 @@ func (r *room) checkRealTimeOrder(log *eventLog) {
 			continue
 		}
 		if next := nextByClient[entry.client]; next != nil && next.RequestID < entry.RequestID {
-			r.reportViolation(checkRealTime, entry.client, evidence{entry.seen, next.seen},
+			k.findings.reportViolation(checkRealTime, entry.client, evidence{entry.seen, next.seen},
 				"request %d is ordered before request %d", entry.RequestID, next.RequestID)
 		}
 		nextByClient[entry.client] = entry
 	}
 	for _, c := range log.clients {
 		if last := log.findLastSeenBefore(c.joinCall.Time); last != nil && last.Sequence >= c.getJoinWelcome().Sequence && !c.Observer {
-			r.reportViolation(checkRealTime, c, evidence{last.seen, c.joinCall, c.attachments[0].welcome},
+			k.findings.reportViolation(checkRealTime, c, evidence{last.seen, c.joinCall, c.attachments[0].welcome},
 				"it joined at sequence %d after a client had seen %d", c.getJoinWelcome().Sequence, last.Sequence)
 		}
 		for _, q := range c.listRequests() {
-			r.checkRefusalOrder(c, q)
+			k.checkRefusalOrder(c, q)
 		}
 	}
 }
@@ -96,8 +96,8 @@ var trackModel = porcupine.Model{
 // checkRefusalOrder checks that a track_not_found refusal, which has no position in the log, can be
 // linearized where the track does not exist. Refusals change nothing, so each is checked by itself
 // and the search does not grow with the number of concurrent requests.
-func (r *room) checkRefusalOrder(c *client, q *request) {
-	refusal, track := q.findOutcome(false), r.tracks[q.TrackID]
+func (k *requestChecker) checkRefusalOrder(c *client, q *request) {
+	refusal, track := q.findOutcome(false), k.room.tracks[q.TrackID]
 	if refusal == nil || refusal.Received.Outcome.Error.Code != protocol.CodeTrackNotFound || q.firstSent == nil {
 		return
 	}
@@ -105,14 +105,14 @@ func (r *room) checkRefusalOrder(c *client, q *request) {
 	if track == nil || track.log != c.log || isSubscription == (track.publisher == c) {
 		return
 	}
-	r.countCase(checkRealTime)
+	k.findings.countCase(checkRealTime)
 	operations := []porcupine.Operation{
 		{Input: createTrack, Call: int64(min(track.created.requested, track.created.seen)), Return: int64(track.created.seen)},
 		{Input: removeTrack, Call: int64(min(track.removed.requested, track.removed.seen)), Return: int64(track.removed.seen)},
 		{Input: refuseTrack, Call: int64(min(q.firstSent.Time, refusal.Time)), Return: int64(refusal.Time)},
 	}
 	if !porcupine.CheckOperations(trackModel, operations) {
-		r.reportViolation(checkRealTime, c, evidence{q.firstSent, refusal},
+		k.findings.reportViolation(checkRealTime, c, evidence{q.firstSent, refusal},
 			"request %d was refused with track_not_found, but track %s existed since sequence %d", q.ID, q.TrackID, track.created.sequence)
 	}
 }

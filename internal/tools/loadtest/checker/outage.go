@@ -7,10 +7,44 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
+// faultModel derives from the faults and the records when a room or a client could not be served. It judges nothing.
+type faultModel struct {
+	room *room
+	// unstable is when the owner may have been unable to commit.
+	unstable intervalSet
+	// restoreObstacles are the periods after which the deadline of a restore starts again. quorumLosses are
+	// such periods too, unless the restore needs no store.
+	restoreObstacles, quorumLosses intervalSet
+	// losslessHandovers are the periods whose outages permit no packet loss.
+	losslessHandovers []interval
+	// recordOwners sets these: the first welcomed connection of each epoch, and the changes of owner, each with its recovery time.
+	epochOwners map[int64]*connection
+	moves       intervalSet
+}
+
+// newFaultModel also sets the outages of each client of r. countExemption gets the reason of each handover that may lose packets.
+func newFaultModel(r *room, countExemption func(Exemption)) *faultModel {
+	m := &faultModel{room: r}
+	for _, c := range r.clients {
+		if c.hasJoined() {
+			m.findOutages(c)
+		}
+	}
+	m.unstable = m.findUnstablePeriods()
+	m.restoreObstacles, m.quorumLosses = m.findRestoreObstacles()
+	m.losslessHandovers = m.findLosslessHandovers(countExemption)
+	return m
+}
+
+func (m *faultModel) recordOwners(epochOwners map[int64]*connection) {
+	m.epochOwners = epochOwners
+	m.moves = m.findMoves()
+}
+
 // findOutages sets the outage sets of a client that has joined.
-func (r *room) findOutages(c *client) {
+func (m *faultModel) findOutages(c *client) {
 	var offline []interval
-	for _, fault := range r.faults {
+	for _, fault := range m.room.faults {
 		if fault.Client != c.number {
 			continue
 		}
@@ -20,44 +54,44 @@ func (r *room) findOutages(c *client) {
 		}
 	}
 	reconnecting := c.findReconnectingStates()
-	reconnects, rebuilds := r.findReconnects(c, reconnecting)
-	nodeFaults := r.findNodeFaults(c, func(history.Fault) bool { return true })
+	reconnects, rebuilds := m.findReconnects(c, reconnecting)
+	nodeFaults := m.findNodeFaults(c, func(history.Fault) bool { return true })
 	c.offline = mergeIntervals(offline...)
 	c.signalingOutages = mergeIntervals(slices.Concat(offline, nodeFaults, reconnects)...)
 	c.outages = mergeIntervals(slices.Concat(c.signalingOutages, rebuilds, reconnecting)...)
-	unplannedFaults := r.findNodeFaults(c, func(fault history.Fault) bool { return !history.IsPlannedRestart(fault.Action) })
-	activated, replicaOutages := r.findActivatedPeriods(c)
-	replicaOutages = slices.Concat(replicaOutages, offline, reconnecting, r.findLostVotes())
+	unplannedFaults := m.findNodeFaults(c, func(fault history.Fault) bool { return !history.IsPlannedRestart(fault.Action) })
+	activated, replicaOutages := m.findActivatedPeriods(c)
+	replicaOutages = slices.Concat(replicaOutages, offline, reconnecting, m.findLostVotes())
 	c.mediaOutages = mergeIntervals(slices.Concat(c.outages.subtract(activated), replicaOutages)...)
 	c.interruptions = mergeIntervals(slices.Concat(mergeIntervals(slices.Concat(unplannedFaults, reconnects, rebuilds)...).subtract(activated), replicaOutages)...)
 }
 
 // findLostVotes returns the store outages during which two nodes had a fault, if the run's settings allow for that.
 // A node that has restarted still counts as absent until the store has recorded that.
-func (r *room) findLostVotes() (periods intervalSet) {
-	if !r.run.Settings.MayLoseVotes {
+func (m *faultModel) findLostVotes() (periods intervalSet) {
+	if !m.room.run.Settings.MayLoseVotes {
 		return nil
 	}
-	for i, first := range r.faults {
-		for _, second := range r.faults[:i] {
+	for i, first := range m.room.faults {
+		for _, second := range m.room.faults[:i] {
 			if first.Node != "" && second.Node != "" && first.Node != second.Node {
 				periods = append(periods, addRecoveryTime(first.Start, first.End).intersect(addRecoveryTime(second.Start, second.End)))
 			}
 		}
 	}
-	return mergeIntervals(periods...).intersect(mergeIntervals(r.findStoreOutages()...).expand(observationMargin)...)
+	return mergeIntervals(periods...).intersect(mergeIntervals(m.findStoreOutages()...).expand(observationMargin)...)
 }
 
 // findActivatedPeriods returns when c used a replica without an attachment to it, and the parts of that time
 // in which the replica could not serve it.
-func (r *room) findActivatedPeriods(c *client) (activated, outages intervalSet) {
+func (m *faultModel) findActivatedPeriods(c *client) (activated, outages intervalSet) {
 	end := never
 	for _, selected := range slices.Backward(c.selections) {
 		if period := (interval{selected.record.Time, end}); selected.attachment == nil {
 			activated = append(activated, period)
 			// The publishers switch one by one, so even an activation without a fault is an outage of no duration.
 			outages = append(outages, interval{period.start, period.start})
-			outages = append(outages, period.subtract(r.findLinkedPeriods(selected.transport))...)
+			outages = append(outages, period.subtract(m.findLinkedPeriods(selected.transport))...)
 		}
 		end = selected.record.Time
 	}
@@ -65,16 +99,16 @@ func (r *room) findActivatedPeriods(c *client) (activated, outages intervalSet) 
 }
 
 // findLinkedPeriods returns when t had an open connection to a node without a fault.
-func (r *room) findLinkedPeriods(t *transport) (periods intervalSet) {
+func (m *faultModel) findLinkedPeriods(t *transport) (periods intervalSet) {
 	for _, link := range t.links {
-		periods = append(periods, interval{link.joinedAt, min(link.leftAt, getTime(link.closed))}.subtract(r.findFaultsOfNode(link.getNode().Name))...)
+		periods = append(periods, interval{link.joinedAt, min(link.leftAt, getTime(link.closed))}.subtract(m.findFaultsOfNode(link.getNode().Name))...)
 	}
 	return mergeIntervals(periods...)
 }
 
-func (r *room) findFaultsOfNode(name string) intervalSet {
+func (m *faultModel) findFaultsOfNode(name string) intervalSet {
 	var periods []interval
-	for _, fault := range r.faults {
+	for _, fault := range m.room.faults {
 		if fault.Node == name {
 			periods = append(periods, interval{fault.Start, fault.End})
 		}
@@ -99,9 +133,9 @@ func (c *client) findReconnectingStates() intervalSet {
 
 // findReconnects returns the periods from the loss of each attachment to the next one. An attachment
 // is lost when its socket closes, it is demoted, any client sees a later epoch, or the next one's hello is sent.
-func (r *room) findReconnects(c *client, reconnecting intervalSet) (reconnects, rebuilds []interval) {
+func (m *faultModel) findReconnects(c *client, reconnecting intervalSet) (reconnects, rebuilds []interval) {
 	for i, previous := range c.attachments {
-		lost := max(previous.attached.Time, min(getTime(previous.closed), getTime(previous.demoted), getTime(r.findLaterEpoch(previous.getEpoch()))))
+		lost := max(previous.attached.Time, min(getTime(previous.closed), getTime(previous.demoted), getTime(m.room.findLaterEpoch(previous.getEpoch()))))
 		if i+1 == len(c.attachments) {
 			if lost != never {
 				reconnects = append(reconnects, interval{lost, never})
@@ -126,12 +160,12 @@ func (r *room) findReconnects(c *client, reconnecting intervalSet) (reconnects, 
 }
 
 // findNodeFaults returns the periods in which the node of c had a fault that matches.
-func (r *room) findNodeFaults(c *client, matches func(history.Fault) bool) []interval {
+func (m *faultModel) findNodeFaults(c *client, matches func(history.Fault) bool) []interval {
 	var periods []interval
 	end := never
 	for _, attachment := range slices.Backward(c.attachments) {
 		attached := interval{attachment.attached.Time, end}
-		for _, fault := range r.faults {
+		for _, fault := range m.room.faults {
 			period := attached.intersect(interval{fault.Start, fault.End})
 			if fault.Node == attachment.getWelcome().Node.Name && period.duration() >= 0 && matches(fault) {
 				periods = append(periods, period)
@@ -144,12 +178,12 @@ func (r *room) findNodeFaults(c *client, matches func(history.Fault) bool) []int
 
 // findStoreOutages returns the periods in which a fault may have kept the store from committing: its start and
 // its quorum losses, each with settleTimeout for an election.
-func (r *room) findStoreOutages() (periods []interval) {
-	for _, fault := range r.faults {
+func (m *faultModel) findStoreOutages() (periods []interval) {
+	for _, fault := range m.room.faults {
 		if fault.StoreMember == "" {
 			continue
 		}
-		for _, loss := range r.findQuorumLosses(fault) {
+		for _, loss := range m.findQuorumLosses(fault) {
 			periods = append(periods, interval{loss.start, min(fault.End, loss.end+settleTimeout)})
 		}
 	}
@@ -158,15 +192,15 @@ func (r *room) findStoreOutages() (periods []interval) {
 
 // findQuorumLosses returns the start of a member's fault, and the parts of it in which the other members may have
 // formed no quorum. A member may need settleTimeout after its own fault to catch up.
-func (r *room) findQuorumLosses(fault history.Fault) intervalSet {
+func (m *faultModel) findQuorumLosses(fault history.Fault) intervalSet {
 	absencesByMember := map[string][]interval{}
-	for _, other := range r.faults {
+	for _, other := range m.room.faults {
 		if other.StoreMember != "" && other.StoreMember != fault.StoreMember {
 			absencesByMember[other.StoreMember] = append(absencesByMember[other.StoreMember], interval{other.Start, other.End + settleTimeout})
 		}
 	}
 	// periodsByCount[n] is when at least n other members were absent.
-	toleratedCount := max(r.run.Settings.StoreMemberCount-1, 0) / 2
+	toleratedCount := max(m.room.run.Settings.StoreMemberCount-1, 0) / 2
 	periodsByCount := make([]intervalSet, toleratedCount+1)
 	periodsByCount[0] = intervalSet{{fault.Start, fault.End}}
 	for _, absences := range absencesByMember {
@@ -179,25 +213,25 @@ func (r *room) findQuorumLosses(fault history.Fault) intervalSet {
 
 // findUnstablePeriods returns the store outages, the faults of the room's nodes, the changes of owner
 // and the parts of any fault of the cluster in which an owner said that it could not commit.
-func (r *room) findUnstablePeriods() intervalSet {
-	periods := append(r.findStoreOutages(), r.findOwnerFaults()...)
-	for _, record := range r.epochRises {
+func (m *faultModel) findUnstablePeriods() intervalSet {
+	periods := append(m.findStoreOutages(), m.findOwnerFaults()...)
+	for _, record := range m.room.epochRises {
 		periods = append(periods, interval{record.Time, record.Time})
 	}
-	clusterFaults := r.findFaultPeriods(func(fault history.Fault) bool { return fault.Client == 0 })
-	for _, c := range r.clients {
-		periods = append(periods, clusterFaults.intersect(r.findDegradedPeriods(c)...)...)
+	clusterFaults := m.findFaultPeriods(func(fault history.Fault) bool { return fault.Client == 0 })
+	for _, c := range m.room.clients {
+		periods = append(periods, clusterFaults.intersect(m.findDegradedPeriods(c)...)...)
 	}
 	return mergeIntervals(periods...)
 }
 
 // findOwnerFaults returns the periods in which the room's owner had a fault.
-func (r *room) findOwnerFaults() intervalSet {
+func (m *faultModel) findOwnerFaults() intervalSet {
 	var periods []interval
-	for _, c := range r.clients {
+	for _, c := range m.room.clients {
 		for _, attachment := range c.attachments {
-			owned := interval{attachment.attached.Time, getTime(r.findLaterEpoch(attachment.getEpoch()))}
-			for _, fault := range r.faults {
+			owned := interval{attachment.attached.Time, getTime(m.room.findLaterEpoch(attachment.getEpoch()))}
+			for _, fault := range m.room.faults {
 				if fault.Node == attachment.getWelcome().Node.Name {
 					periods = append(periods, owned.intersect(interval{fault.Start, fault.End}))
 				}
@@ -207,14 +241,14 @@ func (r *room) findOwnerFaults() intervalSet {
 	return mergeIntervals(periods...)
 }
 
-func (r *room) findDegradedPeriods(c *client) []interval {
+func (m *faultModel) findDegradedPeriods(c *client) []interval {
 	var periods []interval
 	end := c.end
 	for _, record := range slices.Backward(c.received) {
 		switch message := record.Received; {
 		case message.Heartbeat == nil:
 		case message.Heartbeat.Degraded || message.Heartbeat.CannotCommit:
-			periods = append(periods, interval{record.Time, min(end, getTime(r.findLaterEpoch(message.Epoch)))})
+			periods = append(periods, interval{record.Time, min(end, getTime(m.room.findLaterEpoch(message.Epoch)))})
 		default:
 			end = record.Time
 		}
@@ -223,7 +257,7 @@ func (r *room) findDegradedPeriods(c *client) []interval {
 }
 
 // findAbsences returns the periods after its join in which c certainly sent nothing.
-func (r *room) findAbsences(c *client) intervalSet {
+func (m *faultModel) findAbsences(c *client) intervalSet {
 	absences := slices.Clone(c.disconnected)
 	if c.closed != nil {
 		absences = append(absences, interval{c.closed.Time, never})
@@ -231,7 +265,7 @@ func (r *room) findAbsences(c *client) intervalSet {
 	if c.getEndCode() == protocol.CodeLeaveTimeout {
 		absences = append(absences, interval{c.ended.Time, never})
 	}
-	return mergeIntervals(absences...).intersect(interval{c.attachments[0].attached.Time, r.audit.Time})
+	return mergeIntervals(absences...).intersect(interval{c.attachments[0].attached.Time, m.room.audit.Time})
 }
 
 // hasLastingWitness reports whether another client of the same log was in the room from before the end of c until the given time.

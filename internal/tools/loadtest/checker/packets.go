@@ -6,20 +6,27 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 )
 
+// packetChecker checks and counts the packets of each stream.
+type packetChecker struct {
+	room       *room
+	findings   *findings
+	faultModel *faultModel
+}
+
 // checkStreams checks and counts the packets that c received or should have received.
-func (r *room) checkStreams(c *client) {
+func (k *packetChecker) checkStreams(c *client) {
 	for _, record := range c.corruptPackets {
-		r.reportViolation(checkPackets, c, evidence{record}, "a packet of track %s is corrupt or repeated", record.TrackID)
+		k.findings.reportViolation(checkPackets, c, evidence{record}, "a packet of track %s is corrupt or repeated", record.TrackID)
 	}
 	for _, s := range c.listStreams() {
-		r.countCase(checkPackets)
-		r.checkDuplicates(s)
-		r.checkPacketOrigins(s)
+		k.findings.countCase(checkPackets)
+		k.checkDuplicates(s)
+		k.checkPacketOrigins(s)
 		if len(s.subscriptions) == 0 {
 			continue
 		}
-		r.checkLayerSwitches(s)
-		r.checkRTPContinuity(s)
+		k.checkLayerSwitches(s)
+		k.checkRTPContinuity(s)
 		var active, connected intervalSet
 		for _, subscription := range s.subscriptions {
 			if subscription.active.duration() > 0 {
@@ -28,22 +35,17 @@ func (r *room) checkStreams(c *client) {
 			}
 		}
 		for _, missing := range s.listGaps() {
-			r.checkGap(s, missing, active, connected)
+			k.checkGap(s, missing, active, connected)
 		}
 		reachable := active.intersect(interval{0, never}.subtract(c.mediaOutages, s.track.publisher.mediaOutages)...)
-		r.checkPauses(s, reachable)
-		if reachable.contains(r.quiet) {
-			r.checkQuietDelivery(s)
+		k.checkPauses(s, reachable)
+		if reachable.contains(k.room.quiet) {
+			k.checkQuietDelivery(s)
 		}
 	}
 }
 
-// isMeasured reports whether run is in the measured phase. The recorder ends runs at each phase.
-func (r *room) isMeasured(run *history.PacketRun) bool {
-	return r.measured.start <= run.FirstSent && run.FirstSent < r.measured.end
-}
-
-func (r *room) checkDuplicates(s *stream) {
+func (k *packetChecker) checkDuplicates(s *stream) {
 	var highest *history.Record
 	for _, record := range s.runs {
 		run := record.Packets
@@ -51,21 +53,21 @@ func (r *room) checkDuplicates(s *stream) {
 		if highest != nil && run.First <= highest.Packets.Last {
 			last := min(run.Last, highest.Packets.Last)
 			duplicateCount = last - run.First + 1
-			r.reportViolation(checkPackets, s.subscriber, evidence{highest, record}, "numbers %d to %d of track %s were delivered twice", run.First, last, s.track.id)
+			k.findings.reportViolation(checkPackets, s.subscriber, evidence{highest, record}, "numbers %d to %d of track %s were delivered twice", run.First, last, s.track.id)
 		}
 		if highest == nil || run.Last > highest.Packets.Last {
 			highest = record
 		}
-		if r.isMeasured(run) {
-			r.countPackets(s.track, run.Last-run.First+1-duplicateCount, 0)
-			r.result.Measurements.PacketsDuplicated += duplicateCount
+		if k.room.isMeasured(run) {
+			k.findings.countPackets(s.track, run.Last-run.First+1-duplicateCount, 0)
+			k.findings.result.Measurements.PacketsDuplicated += duplicateCount
 		}
 	}
 }
 
 // checkPacketOrigins checks that each received run was sent and lies within a subscription. A lagging
 // replica may forward for observationMargin after its end, but not past a confirmed mute or command.
-func (r *room) checkPacketOrigins(s *stream) {
+func (k *packetChecker) checkPacketOrigins(s *stream) {
 	periods := make([]interval, len(s.subscriptions))
 	for i, subscription := range s.subscriptions {
 		periods[i] = interval{subscription.start.requested, subscription.end.seen + observationMargin}
@@ -77,15 +79,15 @@ func (r *room) checkPacketOrigins(s *stream) {
 	for _, record := range s.runs {
 		run := record.Packets
 		if !s.track.hasSent(run.First, run.FirstSent) || !s.track.hasSent(run.Last, run.LastSent) || s.track.hasRejected(run) {
-			r.reportViolation(checkPackets, s.subscriber, evidence{record}, "numbers %d to %d of track %s were not all sent", run.First, run.Last, s.track.id)
+			k.findings.reportViolation(checkPackets, s.subscriber, evidence{record}, "numbers %d to %d of track %s were not all sent", run.First, run.Last, s.track.id)
 		} else if confirmation := s.findIgnoredConfirmation(run); confirmation != nil && confirmation.Command != nil {
-			r.reportViolation(checkModeration, s.subscriber, evidence{confirmation, record},
+			k.findings.reportViolation(checkModeration, s.subscriber, evidence{confirmation, record},
 				"%s forwarded a packet of track %s that was sent after the command %s had been confirmed", run.Node, s.track.id, confirmation.Command.Kind)
 		} else if confirmation != nil {
-			r.reportViolation(checkPackets, s.subscriber, evidence{confirmation, record},
+			k.findings.reportViolation(checkPackets, s.subscriber, evidence{confirmation, record},
 				"%s forwarded a packet of track %s that was sent after its mute had been confirmed", run.Node, s.track.id)
 		} else if !permitted.contains(interval{run.FirstArrival, run.LastSent}) {
-			r.reportViolation(checkPackets, s.subscriber, evidence{record},
+			k.findings.reportViolation(checkPackets, s.subscriber, evidence{record},
 				"numbers %d to %d of track %s extend beyond its unmuted subscription", run.First, run.Last, s.track.id)
 		}
 	}
@@ -109,32 +111,32 @@ func (s *stream) findIgnoredConfirmation(run *history.PacketRun) *history.Record
 
 // checkGap judges and counts one gap. active is when the stream was subscribed, and connected is the
 // part of that without outages and pauses.
-func (r *room) checkGap(s *stream, missing gap, active, connected intervalSet) {
+func (k *packetChecker) checkGap(s *stream, missing gap, active, connected intervalSet) {
 	subscriber, publisher := s.subscriber, s.track.publisher
 	tolerance := observationMargin + subscriber.RTT + publisher.RTT
-	vicinity := missing.dropped.expand(tolerance)
+	paddedPeriod := missing.dropped.expand(tolerance)
 	// A gap before the first packet is the edge of the subscription, however late the publisher began.
-	isInterior := missing.previous != nil && active.contains(vicinity) && r.isUninterrupted(s, vicinity)
+	isInterior := missing.previous != nil && active.contains(paddedPeriod) && k.faultModel.isUninterrupted(s, paddedPeriod)
 	isTooLong := connected.intersect(missing.sent).intersect(s.track.sending...).reachesSettleTimeout()
-	lostCount := r.countMissing(s.track, missing, active)
+	lostCount := k.room.countMissing(s.track, missing, active)
 	switch {
-	case !isInterior && !isTooLong && !r.isGapUnexplained(s, missing) && !r.isGapInFailover(s, missing):
-		r.checkHedgedAudio(s, missing, active)
+	case !isInterior && !isTooLong && !k.isGapUnexplained(s, missing) && !k.isGapInFailover(s, missing):
+		k.checkHedgedAudio(s, missing, active)
 		missingCount := lostCount
-		if lostCount = r.countOutageLoss(s, missing, vicinity); lostCount > 0 {
-			r.countExemption(exemptGapInOutage)
+		if lostCount = k.countOutageLoss(s, missing, paddedPeriod); lostCount > 0 {
+			k.findings.countExemption(exemptGapInOutage)
 		}
 		if s.pauses.overlaps(missing.dropped) && missingCount > lostCount {
-			r.result.Measurements.PacketsPaused += missingCount - lostCount
+			k.findings.result.Measurements.PacketsPaused += missingCount - lostCount
 		}
 	case subscriber.Lossy || publisher.Lossy:
-		r.countExemption(exemptGapOnLossyLink)
+		k.findings.countExemption(exemptGapOnLossyLink)
 	default:
-		r.reportViolation(checkPackets, subscriber, evidence{missing.previous, missing.next},
+		k.findings.reportViolation(checkPackets, subscriber, evidence{missing.previous, missing.next},
 			"numbers %d to %d of track %s from %s, sent between %v and %v, are missing on a lossless link",
 			missing.first, missing.last, s.track.id, publisher.Identity, missing.sent.start, missing.sent.end)
 	}
-	r.countPackets(s.track, 0, lostCount)
+	k.findings.countPackets(s.track, 0, lostCount)
 }
 
 // isReceiving reports whether the track was negotiated toward the client throughout period.
@@ -144,14 +146,14 @@ func (s *signaling) isReceiving(trackID string, period interval) bool {
 	})
 }
 
-func (r *room) checkQuietDelivery(s *stream) {
-	if r.isQuietPauseExcused(s) {
-		r.countExemption(exemptQuietPause)
+func (k *packetChecker) checkQuietDelivery(s *stream) {
+	if k.isQuietPauseExempt(s) {
+		k.findings.countExemption(exemptQuietPause)
 		return
 	}
-	r.countCase(checkQuiet)
-	if !slices.ContainsFunc(s.runs, func(record *history.Record) bool { return record.Packets.LastSent >= r.quiet.start }) {
-		r.reportViolation(checkQuiet, s.subscriber, evidence{s.getLastRun(), s.subscriber.roster},
+	k.findings.countCase(checkQuiet)
+	if !slices.ContainsFunc(s.runs, func(record *history.Record) bool { return record.Packets.LastSent >= k.room.quiet.start }) {
+		k.findings.reportViolation(checkQuiet, s.subscriber, evidence{s.getLastRun(), s.subscriber.roster},
 			"track %s from %s is unmuted and subscribed, but delivered nothing in the quiet period", s.track.id, s.track.publisher.Identity)
 	}
 }

@@ -65,14 +65,14 @@ func (c *client) findCongestedPeriods() (saturated, congested intervalSet) {
 
 // addNodeLinkLimits counts the link of c as too small while that of its node is limited, and throughout if its
 // room exceeds any node.
-func (r *room) addNodeLinkLimits(c *client) {
+func (m *faultModel) addNodeLinkLimits(c *client) {
 	if c.ExceedsNode {
 		c.saturated, c.congested = intervalSet{{0, never}}, intervalSet{{0, never}}
 	}
 	if len(c.attachments) == 0 {
 		return
 	}
-	for _, period := range r.findNodeFaults(c, func(fault history.Fault) bool { return fault.Action == history.LimitNodeLink }) {
+	for _, period := range m.findNodeFaults(c, func(fault history.Fault) bool { return fault.Action == history.LimitNodeLink }) {
 		c.saturated = mergeIntervals(append(c.saturated, period)...)
 		c.congested = mergeIntervals(append(c.congested, interval{period.start, period.end + probeAllowance})...)
 	}
@@ -105,7 +105,7 @@ func (c *client) findPauses(trackID string) (pauses intervalSet) {
 }
 
 // checkPauses judges the pauses within reachable, which is when s was subscribed without an outage.
-func (r *room) checkPauses(s *stream, reachable intervalSet) {
+func (k *packetChecker) checkPauses(s *stream, reachable intervalSet) {
 	if len(s.pauses) == 0 {
 		return
 	}
@@ -116,25 +116,25 @@ func (r *room) checkPauses(s *stream, reachable intervalSet) {
 	records := evidence{s.getLastRun(), c.pauseRecords[len(c.pauseRecords)-1]}
 	carriable := reachable.intersect(interval{0, never}.subtract(c.congested)...)
 	if paused, total := carriable.intersect(s.pauses...).sumDurations(), carriable.sumDurations(); paused > allowance+observationMargin {
-		r.reportViolation(checkPackets, c, records,
+		k.findings.reportViolation(checkPackets, c, records,
 			"track %s from %s was paused for %v of %v on a link that could carry it", s.track.id, s.track.publisher.Identity, paused, total)
 		return
 	}
-	if paused := r.findNeedlessPauses(s).intersect(carriable...).sumDurations(); paused > observationMargin {
-		r.reportViolation(checkPackets, c, records,
+	if paused := k.findNeedlessPauses(s).intersect(carriable...).sumDurations(); paused > observationMargin {
+		k.findings.reportViolation(checkPackets, c, records,
 			"track %s from %s was paused for %v on a lossless link, without a delay or an outage before it", s.track.id, s.track.publisher.Identity, paused)
 		return
 	}
 	if period, isFlapping := findFlapping(s.pauses); isFlapping {
-		r.reportViolation(checkPackets, c, records,
+		k.findings.reportViolation(checkPackets, c, records,
 			"track %s from %s was paused %d times between %v and %v", s.track.id, s.track.publisher.Identity, flappingPauseCount, period.start, period.end)
 		return
 	}
 	for _, pause := range s.pauses {
 		if c.congested.overlaps(pause) {
-			r.countExemption(exemptPauseByLink)
+			k.findings.countExemption(exemptPauseByLink)
 		} else {
-			r.countExemption(exemptPauseInAllowance)
+			k.findings.countExemption(exemptPauseInAllowance)
 		}
 	}
 }
@@ -142,11 +142,11 @@ func (r *room) checkPauses(s *stream, reachable intervalSet) {
 // findNeedlessPauses returns the parts of the pauses on a lossless link that follow neither delayed packets in the
 // room, which a lack of CPU time causes, nor an outage of the subscriber, which loses packets. It omits the pause
 // of a stream that did not deliver baselineLead before it, because no packet may have shown a delay.
-func (r *room) findNeedlessPauses(s *stream) intervalSet {
+func (k *packetChecker) findNeedlessPauses(s *stream) intervalSet {
 	if s.subscriber.Lossy {
 		return nil
 	}
-	causes := slices.Concat(r.delayed, s.subscriber.mediaOutages)
+	causes := slices.Concat(k.room.delayed, s.subscriber.mediaOutages)
 	for _, pause := range s.pauses {
 		if !s.hasArrivalIn(interval{pause.start - baselineLead - observationMargin, pause.start - baselineLead}) {
 			causes = append(causes, interval{pause.start, pause.start})
@@ -182,9 +182,9 @@ func (s *stream) findJustifiedPauses() intervalSet {
 	return s.pauses
 }
 
-// isQuietPauseExcused reports whether a link or a node that is still too small left s no time to deliver in the quiet period.
-func (r *room) isQuietPauseExcused(s *stream) bool {
+// isQuietPauseExempt reports whether a link or a node that is still too small left s no time to deliver in the quiet period.
+func (k *packetChecker) isQuietPauseExempt(s *stream) bool {
 	c, pauses := s.subscriber, s.findJustifiedPauses()
-	_, wasDue := r.quiet.subtract(pauses).findLasting(observationMargin + c.RTT + s.track.publisher.RTT)
-	return (c.Lossy && !c.LosslessWhenQuiet || c.ExceedsNode) && pauses.overlaps(r.quiet) && !wasDue
+	_, wasDue := k.room.quiet.subtract(pauses).findLasting(observationMargin + c.RTT + s.track.publisher.RTT)
+	return (c.Lossy && !c.LosslessWhenQuiet || c.ExceedsNode) && pauses.overlaps(k.room.quiet) && !wasDue
 }

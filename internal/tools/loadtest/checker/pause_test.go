@@ -249,7 +249,7 @@ func TestShortPauseOnALossyLinkDoesNotExcuseTheQuietPeriod(t *testing.T) {
 	s := &stream{subscriber: &client{ClientInfo: history.ClientInfo{Lossy: true}, congested: intervalSet{{0, never}}}, track: &track{publisher: &client{}}}
 	for pauseEnd, expected := range map[history.Time]bool{13 * time.Second: false, 14500 * time.Millisecond: true} {
 		s.pauses = intervalSet{{0, pauseEnd}}
-		assert.Equal(t, expected, r.isQuietPauseExcused(s), "pause until %v", pauseEnd)
+		assert.Equal(t, expected, (&packetChecker{room: r}).isQuietPauseExempt(s), "pause until %v", pauseEnd)
 	}
 }
 

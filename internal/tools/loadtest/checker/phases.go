@@ -37,7 +37,7 @@ type NodeRestore struct {
 }
 
 // measureRestore adds the samples of one recovery.
-func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery, media mediaRestore) {
+func (k *meter) measureRestore(c *client, fault history.Fault, recovered recovery, media mediaRestore) {
 	start, restored := getRestoreStart(fault), max(recovered.resumed, media.all)
 	if restored >= c.end {
 		return
@@ -47,14 +47,14 @@ func (r *room) measureRestore(c *client, fault history.Fault, recovered recovery
 		audio = append(audio, media.audio-start)
 	}
 	changes := c.listChangeRestores(fault, max(restored, recovered.attached))
-	m := &r.result.Measurements
+	m := &k.findings.result.Measurements
 	m.Restore.add(fault.Action, restored-start)
-	r.measureInterruption(c, fault, restored)
+	k.measureInterruption(c, fault, restored)
 	m.RestoreAudio.add(fault.Action, audio...)
 	m.RestoreChange.add(fault.Action, changes...)
 	if fault.Client == 0 {
 		m.NodeRestores.add(fault.Action, NodeRestore{
-			ScheduledAt: fault.ScheduledAt, Group: c.Group, Phases: r.splitRestore(c, recovered, restored), Audio: audio, Changes: changes,
+			ScheduledAt: fault.ScheduledAt, Group: c.Group, Phases: k.splitRestore(c, recovered, restored), Audio: audio, Changes: changes,
 		})
 		return
 	}
@@ -88,12 +88,12 @@ func (c *client) listChangeRestores(fault history.Fault, end history.Time) (samp
 
 // splitRestore divides the time from the start of a node fault until restored. If the connection
 // survived, the whole fault counts as detection.
-func (r *room) splitRestore(c *client, recovered recovery, restored history.Time) (phases RestorePhases) {
+func (k *meter) splitRestore(c *client, recovered recovery, restored history.Time) (phases RestorePhases) {
 	ends := [len(phases)]history.Time{recovered.resumed, 0, 0, 0, restored}
 	if selected := recovered.selection; selected != nil {
 		var claimed history.Time
 		if selected.attachment != nil {
-			claimed = r.findClaim(selected.attachment)
+			claimed = k.findClaim(selected.attachment)
 		}
 		detected := selected.getStart()
 		if selected.attachment != nil && detected == selected.attachment.welcome.Time {
@@ -110,8 +110,8 @@ func (r *room) splitRestore(c *client, recovered recovery, restored history.Time
 }
 
 // findClaim returns when any client first saw the epoch of attachment.
-func (r *room) findClaim(attachment *attachment) history.Time {
-	return getTime(r.findLaterEpoch(attachment.getEpoch() - 1))
+func (k *meter) findClaim(attachment *attachment) history.Time {
+	return getTime(k.room.findLaterEpoch(attachment.getEpoch() - 1))
 }
 
 // findFirstAnswer returns when the client sent its first answer on the transport, or 0 if it sent

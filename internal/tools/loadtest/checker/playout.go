@@ -36,18 +36,18 @@ func (p *Playout) add(other Playout) {
 	p.PinnedLayers.add(other.PinnedLayers)
 }
 
-func (r *room) measurePlayout(c *client) Playout {
-	playout := Playout{Presence: max(c.getLifetime().intersect(r.measured).duration(), 0)}
+func (k *meter) measurePlayout(c *client) Playout {
+	playout := Playout{Presence: max(c.getLifetime().intersect(k.room.measured).duration(), 0)}
 	if c.PinnedIdentity != "" {
 		playout.PinnedPresence = playout.Presence
 	}
 	for _, s := range c.streams {
 		if publisher := s.track.publisher; publisher != nil && publisher.Identity == c.PinnedIdentity {
-			playout.PinnedLayers.add(r.measureLayers(s))
+			playout.PinnedLayers.add(k.measureLayers(s))
 		} else {
-			playout.Layers.add(r.measureLayers(s))
+			playout.Layers.add(k.measureLayers(s))
 		}
-		switch due := s.findPlayoutPeriods().intersect(r.measured); {
+		switch due := s.findPlayoutPeriods().intersect(k.room.measured); {
 		case len(due) == 0:
 		case s.track.isVideo:
 			playout.FrozenVideo += s.findFreezes().intersect(due...).sumDurations()

@@ -7,8 +7,14 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
+// presenceChecker checks what the others see of a client's outages.
+type presenceChecker struct {
+	findings   *findings
+	faultModel *faultModel
+}
+
 // checkPresence checks that the room sees c as reconnecting while it is absent, and only then.
-func (r *room) checkPresence(c *client) {
+func (k *presenceChecker) checkPresence(c *client) {
 	var shown []interval // when the room saw c as reconnecting or ended
 	cleared := never
 	for _, entry := range slices.Backward(c.lifecycle) {
@@ -18,31 +24,31 @@ func (r *room) checkPresence(c *client) {
 		case protocol.PresenceReconnecting:
 			period := interval{entry.seen.Time, cleared}
 			shown = append(shown, period)
-			r.checkPresenceCleared(c, entry, period)
-			r.checkPresenceCause(c, entry)
+			k.checkPresenceCleared(c, entry, period)
+			k.checkPresenceCause(c, entry)
 		}
 	}
 	if end := c.findEndEvent(); end != nil {
 		shown = append(shown, interval{end.seen.Time, never})
 	}
-	for _, absence := range r.findAbsences(c) {
-		stable, found := absence.subtract(r.unstable).findLasting(settleTimeout)
+	for _, absence := range k.faultModel.findAbsences(c) {
+		stable, found := absence.subtract(k.faultModel.unstable).findLasting(settleTimeout)
 		witnessed, due := stable, interval{absence.start, stable.end}
 		// A new owner, or a store that has returned, needs its recovery time first.
-		if recovered, isRecovered := stable.subtract(r.unstable.expand(settleTimeout)).findLasting(settleTimeout); isRecovered {
+		if recovered, isRecovered := stable.subtract(k.faultModel.unstable.expand(settleTimeout)).findLasting(settleTimeout); isRecovered {
 			witnessed = interval{recovered.start, recovered.start + settleTimeout}
 			due = interval{witnessed.end, witnessed.end}
 		}
 		// The witness must be in the room from before the absence, or the event may be missing from the log.
 		if !found || !c.hasWitnessSince(c.findOutageStart(absence.start), witnessed) {
 			if absence.duration() >= settleTimeout {
-				r.countExemption(exemptPresence)
+				k.findings.countExemption(exemptPresence)
 			}
 			continue
 		}
-		r.countCase(checkPresence)
+		k.findings.countCase(checkPresence)
 		if !mergeIntervals(shown...).overlaps(interval{due.start, due.end + observationMargin + c.RTT}) {
-			r.reportViolation(checkPresence, c, evidence{c.getLastAttachment().welcome, c.closed},
+			k.findings.reportViolation(checkPresence, c, evidence{c.getLastAttachment().welcome, c.closed},
 				"nobody saw it as reconnecting during its absence from %v to %v", absence.start, absence.end)
 		}
 	}
@@ -61,14 +67,44 @@ func (c *client) findOutageStart(at history.Time) history.Time {
 
 // checkPresenceCleared checks the period for which entry showed c as reconnecting. The observer's
 // join proves that the owner could commit in the end, so no fault excuses a period without an end.
-func (r *room) checkPresenceCleared(c *client, entry *logEntry, period interval) {
-	r.countCase(checkPresence)
-	unstable := r.unstable
+func (k *presenceChecker) checkPresenceCleared(c *client, entry *logEntry, period interval) {
+	k.findings.countCase(checkPresence)
+	unstable := k.faultModel.unstable
 	if period.end == never {
 		unstable = nil
 	}
 	if connected, found := period.intersect(c.getLifetime()).subtract(c.outages, unstable).findLasting(settleTimeout); found {
-		r.reportViolation(checkPresence, c, evidence{entry.seen, c.getLastAttachment().welcome},
+		k.findings.reportViolation(checkPresence, c, evidence{entry.seen, c.getLastAttachment().welcome},
 			"it was shown as reconnecting while it was connected from %v to %v", connected.start, connected.end)
 	}
+}
+
+// checkPresenceCause requires a fault that is not harmless for an event that shows c as reconnecting.
+func (k *presenceChecker) checkPresenceCause(c *client, entry *logEntry) {
+	if c.Lossy || getTime(c.departure) < entry.seen.Time {
+		return
+	}
+	// The event may have committed before any outage in which its witnesses could not see it.
+	committed := interval{entry.seen.Time, entry.seen.Time}
+	if !c.hasWitness(committed.expand(observationMargin)) {
+		committed.start = c.findLastWitnessed(entry.seen.Time - observationMargin)
+	}
+	causes := k.faultModel.findFaultPeriods(func(fault history.Fault) bool {
+		return fault.Client == c.number || fault.Client == 0 && !fault.IsHarmless
+	})
+	if !causes.overlaps(committed) {
+		k.findings.reportViolation(checkPresence, c, evidence{entry.seen}, "it became reconnecting at sequence %d without a fault that explains it", entry.Sequence)
+	}
+}
+
+// findLastWitnessed returns the last time until limit at which another client of the same log was connected, or 0.
+func (c *client) findLastWitnessed(limit history.Time) (last history.Time) {
+	for _, other := range c.log.clients {
+		for _, connected := range other.getLifetime().intersect(interval{0, limit}).subtract(other.outages) {
+			if other != c {
+				last = max(last, connected.end)
+			}
+		}
+	}
+	return last
 }

@@ -29,7 +29,13 @@ var noCommit = commit{requested: never, seen: never}
 
 // replay folds one log into a roster.
 type replay struct {
-	*room
+	room           *room
+	findings       *findings
+	requestChecker *requestChecker
+	commandChecker *commandChecker
+	// webhookSummaries are those of the accepted webhooks, by sequence.
+	webhookSummaries map[uint64][]string
+
 	log   *eventLog
 	state roster
 	info  protocol.RoomInfo
@@ -42,9 +48,12 @@ type replay struct {
 
 // replayLog checks each event and each view against the state at its sequence. It links the events
 // to clients and requests, and derives the periods in which each stream should deliver.
-func (r *room) replayLog(log *eventLog) {
-	p := &replay{room: r, log: log, state: roster{}, exact: true, moderatorMutes: map[string]*logEntry{}}
-	snapshots, views := r.listSnapshots(log), r.listQuietViews(log)
+func (k *logChecker) replayLog(log *eventLog, webhookSummaries map[uint64][]string) {
+	p := &replay{
+		room: k.room, findings: k.findings, requestChecker: k.requestChecker, commandChecker: k.commandChecker, webhookSummaries: webhookSummaries,
+		log: log, state: roster{}, exact: true, moderatorMutes: map[string]*logEntry{},
+	}
+	snapshots, views := k.viewChecker.listSnapshots(log), k.viewChecker.listQuietViews(log)
 	var last uint64
 	for _, current := range listCommits(log, snapshots) {
 		entry := log.entries[current.sequence]
@@ -59,7 +68,7 @@ func (r *room) replayLog(log *eventLog) {
 				p.setAssignment(current.sequence, p.getAssignment())
 				p.updateAllTracks(current)
 			}
-			r.checkSnapshot(snapshot, p.state)
+			k.viewChecker.checkSnapshot(snapshot, p.state)
 			p.checkRoomInfo(snapshot)
 		}
 		for _, view := range views {
@@ -69,7 +78,7 @@ func (r *room) replayLog(log *eventLog) {
 		}
 	}
 	for _, view := range views {
-		r.checkQuietView(view)
+		k.viewChecker.checkQuietView(view)
 	}
 }
 
@@ -93,9 +102,9 @@ func listCommits(log *eventLog, snapshots map[uint64][]snapshot) []commit {
 }
 
 func (p *replay) applyEntry(entry *logEntry, current commit) {
-	p.countCase(checkOneOwner)
+	p.findings.countCase(checkOneOwner)
 	if p.previous != nil && entry.Epoch < p.previous.Epoch {
-		p.reportViolation(checkOneOwner, nil, evidence{p.previous.seen, entry.seen},
+		p.findings.reportViolation(checkOneOwner, nil, evidence{p.previous.seen, entry.seen},
 			"the epoch falls from %d to %d at sequence %d", p.previous.Epoch, entry.Epoch, entry.Sequence)
 	}
 	p.previous = entry
@@ -108,7 +117,7 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 	case entry.Type == protocol.EventGroups:
 		p.applyGroupEntry(entry, current)
 	case entry.Type == protocol.EventRecording:
-		p.countCase(checkHidden)
+		p.findings.countCase(checkHidden)
 		p.info.IsRecording = entry.IsRecording
 	default:
 		p.applyParticipantEntry(entry, current)
@@ -117,8 +126,8 @@ func (p *replay) applyEntry(entry *logEntry, current commit) {
 
 func (p *replay) applyParticipantEntry(entry *logEntry, current commit) {
 	p.linkClient(entry)
-	p.linkRequest(entry)
-	p.linkCommand(entry)
+	p.requestChecker.linkRequest(entry)
+	p.commandChecker.linkCommand(entry)
 	before := p.state.copyParticipant(entry.Identity)
 	if err := p.state.applyEvent(entry.Event); err != nil && p.exact {
 		check := checkOneOrder
@@ -127,7 +136,7 @@ func (p *replay) applyParticipantEntry(entry *logEntry, current commit) {
 		} else if entry.Type == protocol.EventLeft {
 			check = checkExpiry
 		}
-		p.reportViolation(check, entry.client, evidence{entry.seen}, "event %s is impossible: %v", formatJSON(entry.Event), err)
+		p.findings.reportViolation(check, entry.client, evidence{entry.seen}, "event %s is impossible: %v", formatJSON(entry.Event), err)
 	}
 	p.checkRestrictions(entry)
 	p.checkJoinAttributes(entry, before)
@@ -147,19 +156,11 @@ func (p *replay) applyParticipantEntry(entry *logEntry, current commit) {
 	}
 }
 
-// findClient returns the client that holds the session of participant, which may be nil.
-func (r *room) findClient(participant *protocol.Participant) *client {
-	if participant == nil {
-		return nil
-	}
-	return r.sessions[participant.SessionID]
-}
-
 // linkClient needs the state before entry.
 func (p *replay) linkClient(entry *logEntry) {
-	entry.client = p.findClient(p.state[entry.Identity])
+	entry.client = p.room.findClient(p.state[entry.Identity])
 	if current := p.state[entry.Identity]; current != nil && (entry.Type == protocol.EventLeft || entry.Participant != nil) {
-		for _, join := range p.unclaimedJoins {
+		for _, join := range p.room.unclaimedJoins {
 			if join.Participant.SessionID == current.SessionID {
 				join.sessionEnd = entry
 			}
@@ -169,8 +170,8 @@ func (p *replay) linkClient(entry *logEntry) {
 		if replaced := entry.client; replaced != nil && entry.Type == protocol.EventReplaced {
 			replaced.lifecycle = append(replaced.lifecycle, entry)
 		}
-		if entry.client = p.findClient(entry.Participant); entry.client == nil {
-			p.unclaimedJoins = append(p.unclaimedJoins, entry)
+		if entry.client = p.room.findClient(entry.Participant); entry.client == nil {
+			p.room.unclaimedJoins = append(p.room.unclaimedJoins, entry)
 		}
 	}
 	if entry.client != nil && getTrackID(entry.Event) == "" {
@@ -181,12 +182,12 @@ func (p *replay) linkClient(entry *logEntry) {
 func (p *replay) updateAllTracks(current commit) {
 	for _, participant := range p.state {
 		for _, published := range participant.Tracks {
-			if p.getTrack(published.ID).log == nil {
+			if p.room.getTrack(published.ID).log == nil {
 				p.updateTrack(published.ID, current)
 			}
 		}
 	}
-	for trackID, track := range p.tracks {
+	for trackID, track := range p.room.tracks {
 		if track.log == p.log && track.removed == noCommit {
 			p.updateTrack(trackID, current)
 		}
@@ -195,18 +196,18 @@ func (p *replay) updateAllTracks(current commit) {
 
 // updateTrack brings the track's lifetime and its streams' subscriptions up to date with the state.
 func (p *replay) updateTrack(trackID string, current commit) {
-	track := p.getTrack(trackID)
+	track := p.room.getTrack(trackID)
 	publisher, published := p.state.findTrack(trackID)
 	switch {
 	case published != nil && track.log == nil:
 		track.log, track.created = p.log, current
-		track.publisher, track.isVideo = p.findClient(publisher), published.Kind.IsVideo()
+		track.publisher, track.isVideo = p.room.findClient(publisher), published.Kind.IsVideo()
 	case published == nil && track.removed == noCommit:
 		track.removed = current
 	}
 	for _, c := range p.log.clients {
 		subscriber := p.state[c.Identity]
-		if published != nil && !published.Muted && p.findClient(subscriber) == c && isSubscribed(subscriber, publisher, trackID) &&
+		if published != nil && !published.Muted && p.room.findClient(subscriber) == c && isSubscribed(subscriber, publisher, trackID) &&
 			p.getAssignment().receivesMedia(c.Identity, publisher.Identity) {
 			c.getStream(trackID).startSubscription(current)
 		} else if stream := c.streams[trackID]; stream != nil {

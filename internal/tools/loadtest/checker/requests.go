@@ -48,87 +48,93 @@ func (q *request) findOutcome(acknowledged bool) *history.Record {
 	return nil
 }
 
+// requestChecker checks the outcome and the order of each client's requests.
+type requestChecker struct {
+	room     *room
+	findings *findings
+}
+
 // linkRequest checks that entry is the only effect of a request that its client sent.
-func (r *room) linkRequest(entry *logEntry) {
+func (k *requestChecker) linkRequest(entry *logEntry) {
 	c := entry.client
 	if c == nil {
 		return
 	}
 	if entry.RequestID == 0 {
 		if getTrackID(entry.Event) != "" {
-			r.reportViolation(checkStateKept, c, evidence{entry.seen}, "event %s changes its state without a request", formatJSON(entry.Event))
+			k.findings.reportViolation(checkStateKept, c, evidence{entry.seen}, "event %s changes its state without a request", formatJSON(entry.Event))
 		}
 		return
 	}
-	r.countCase(checkNoDuplicate)
+	k.findings.countCase(checkNoDuplicate)
 	switch q := c.requests[entry.RequestID]; {
-	case q == nil || getTime(q.firstSent) > entry.seen.Time || !q.matchesEvent(entry.Event, r.commands.hasCommand(c.Identity, history.Mute, interval{0, entry.seen.Time})):
-		r.reportViolation(checkAcknowledged, c, evidence{entry.seen}, "event %s matches no request that was sent", formatJSON(entry.Event))
+	case q == nil || getTime(q.firstSent) > entry.seen.Time || !q.matchesEvent(entry.Event, k.room.commands.hasCommand(c.Identity, history.Mute, interval{0, entry.seen.Time})):
+		k.findings.reportViolation(checkAcknowledged, c, evidence{entry.seen}, "event %s matches no request that was sent", formatJSON(entry.Event))
 	case q.entry != nil:
-		r.reportViolation(checkNoDuplicate, c, evidence{q.firstSent, q.entry.seen, entry.seen},
+		k.findings.reportViolation(checkNoDuplicate, c, evidence{q.firstSent, q.entry.seen, entry.seen},
 			"request %d took effect at sequences %d and %d", q.ID, q.entry.Sequence, entry.Sequence)
 	default:
 		q.entry, entry.request = entry, q
 	}
 }
 
-func (r *room) checkRequests(c *client) {
+func (k *requestChecker) checkRequests(c *client) {
 	for _, q := range c.listRequests() {
 		for _, record := range q.outcomes {
 			if refusal := record.Received.Outcome.Error; refusal == nil {
-				r.checkAcknowledgement(c, q, record)
+				k.checkAcknowledgement(c, q, record)
 			} else if q.entry != nil {
-				r.reportViolation(checkOutcomes, c, evidence{q.firstSent, q.entry.seen, record},
+				k.findings.reportViolation(checkOutcomes, c, evidence{q.firstSent, q.entry.seen, record},
 					"request %d was refused with %s but took effect at sequence %d", q.ID, refusal.Code, q.entry.Sequence)
 			}
 		}
-		r.checkReportedOutcome(c, q)
+		k.checkReportedOutcome(c, q)
 	}
 }
 
-func (r *room) checkAcknowledgement(c *client, q *request, record *history.Record) {
-	r.countCase(checkAcknowledged)
+func (k *requestChecker) checkAcknowledgement(c *client, q *request, record *history.Record) {
+	k.findings.countCase(checkAcknowledged)
 	sequence, epoch := record.Received.Outcome.Sequence, record.Received.Epoch
 	switch entry := c.log.entries[sequence]; {
 	case entry == nil:
-		r.reportViolation(checkAcknowledged, c, evidence{q.firstSent, record},
+		k.findings.reportViolation(checkAcknowledged, c, evidence{q.firstSent, record},
 			"request %d was acknowledged at sequence %d, where the final order has no event", q.ID, sequence)
 	case entry != q.entry:
-		r.reportViolation(checkAcknowledged, c, evidence{q.firstSent, record, entry.seen},
+		k.findings.reportViolation(checkAcknowledged, c, evidence{q.firstSent, record, entry.seen},
 			"request %d was acknowledged at sequence %d, where the final order has %s", q.ID, sequence, formatJSON(entry.Event))
 	default:
 		epoch = min(epoch, entry.Epoch)
 	}
-	r.checkFenced(c, q.firstSent, record, epoch)
+	k.checkFenced(c, q.firstSent, record, epoch)
 }
 
 // checkFenced checks that no client had seen an epoch above the committing one when a change was sent.
-func (r *room) checkFenced(c *client, sent, acknowledgement *history.Record, epoch int64) {
-	later := r.findLaterEpoch(epoch)
+func (k *requestChecker) checkFenced(c *client, sent, acknowledgement *history.Record, epoch int64) {
+	later := k.room.findLaterEpoch(epoch)
 	if later == nil || sent == nil {
 		return
 	}
-	r.countCase(checkFence)
+	k.findings.countCase(checkFence)
 	if later.Time < sent.Time {
-		r.reportViolation(checkFence, c, evidence{later, sent, acknowledgement},
+		k.findings.reportViolation(checkFence, c, evidence{later, sent, acknowledgement},
 			"a change first sent after epoch %d was seen was acknowledged under epoch %d", getShownEpoch(later), epoch)
 	}
 }
 
 // checkReportedOutcome compares what the SDK told the application with what arrived on the wire.
-func (r *room) checkReportedOutcome(c *client, q *request) {
-	r.countCase(checkOutcomes)
+func (k *requestChecker) checkReportedOutcome(c *client, q *request) {
+	k.findings.countCase(checkOutcomes)
 	records := slices.Concat(evidence{q.requested, q.firstSent, q.completed}, q.outcomes)
 	if q.completed == nil || q.completed.Outcome.Error != nil && !q.completed.Outcome.Error.IsFinal() {
-		if q.requested.Time <= r.quiet.start && c.isOpenAt(r.quiet.end) {
-			r.reportViolation(checkOutcomes, c, records, "request %d (%s) has no final outcome", q.ID, q.Action)
+		if q.requested.Time <= k.room.quiet.start && c.isOpenAt(k.room.quiet.end) {
+			k.findings.reportViolation(checkOutcomes, c, records, "request %d (%s) has no final outcome", q.ID, q.Action)
 		}
 		return
 	}
 	reported := q.completed.Outcome
 	if reported.Error != nil {
 		if q.firstSent != nil && q.findOutcome(false) == nil {
-			r.reportViolation(checkOutcomes, c, records, "request %d was reported as refused with %s, but no node refused it", q.ID, reported.Error.Code)
+			k.findings.reportViolation(checkOutcomes, c, records, "request %d was reported as refused with %s, but no node refused it", q.ID, reported.Error.Code)
 		}
 		return
 	}
@@ -138,6 +144,6 @@ func (r *room) checkReportedOutcome(c *client, q *request) {
 		isConfirmed = isConfirmed || refusal.Received.Error.Code == protocol.CodeSessionLeft
 	}
 	if !isConfirmed {
-		r.reportViolation(checkOutcomes, c, records, "request %d was reported as saved at sequence %d, but no node acknowledged that", q.ID, reported.Sequence)
+		k.findings.reportViolation(checkOutcomes, c, records, "request %d was reported as saved at sequence %d, but no node acknowledged that", q.ID, reported.Sequence)
 	}
 }

@@ -20,23 +20,31 @@ type recovery struct {
 	oldNodeEnd history.Time
 }
 
+// restoreChecker checks that a client has its session and its media again in time after each fault.
+type restoreChecker struct {
+	room       *room
+	findings   *findings
+	faultModel *faultModel
+	meter      *meter
+}
+
 // checkRestores checks and times the recovery of c from each fault that affected it. checkSession
 // reports a session that never resumed.
-func (r *room) checkRestores(c *client) {
-	for _, fault := range r.faults {
+func (k *restoreChecker) checkRestores(c *client) {
+	for _, fault := range k.room.faults {
 		recovered, found := c.findRecovery(fault)
 		neverResumed := recovered.selection == nil && c.mediaOutages.contains(interval{fault.End, c.end})
 		if !found || neverResumed || recovered.resumed >= c.end {
 			continue
 		}
-		r.checkResumeDeadline(c, fault, recovered)
+		k.checkResumeDeadline(c, fault, recovered)
 		var media mediaRestore
 		for _, s := range c.listAffectedStreams(fault) {
-			if restored := r.checkStreamRestored(s, fault, recovered); restored != 0 {
+			if restored := k.checkStreamRestored(s, fault, recovered); restored != 0 {
 				media.addStream(c, s, interval{fault.End, restored})
 			}
 		}
-		r.measureRestore(c, fault, recovered, media)
+		k.meter.measureRestore(c, fault, recovered, media)
 	}
 }
 
@@ -154,12 +162,12 @@ func (r *recovery) setSelections(selections []*selection) {
 
 // checkStreamRestored returns when the subscriber stopped waiting for s: 0 if it did not wait, and
 // never after a violation.
-func (r *room) checkStreamRestored(s *stream, fault history.Fault, recovered recovery) (restored history.Time) {
+func (k *restoreChecker) checkStreamRestored(s *stream, fault history.Fault, recovered recovery) (restored history.Time) {
 	for _, subscription := range s.subscriptions {
 		if !subscription.active.overlaps(interval{recovered.resumed, recovered.resumed}) {
 			continue
 		}
-		r.countCase(checkMediaRestored)
+		k.findings.countCase(checkMediaRestored)
 		usable := s.findUsableMedia(subscription, recovered)
 		connected := s.findConnectedPeriods(interval{recovered.resumed, subscription.active.end})
 		if usable == never && connected.intersect(s.track.sending...).reachesSettleTimeout() {
@@ -168,12 +176,12 @@ func (r *room) checkStreamRestored(s *stream, fault history.Fault, recovered rec
 			if recovered.selection != nil {
 				records = evidence{s.getLastRun(), recovered.getEvidence(s.subscriber)}
 			}
-			r.reportViolation(checkMediaRestored, s.subscriber, records, "track %s from %s delivered no usable media after %s at %v",
+			k.findings.reportViolation(checkMediaRestored, s.subscriber, records, "track %s from %s delivered no usable media after %s at %v",
 				s.track.id, s.track.publisher.Identity, fault.Action, fault.Start)
 			return never
 		}
 		waitEnd := min(usable, s.findDeliveryEnd(subscription, recovered.resumed))
-		r.checkStreamDeadline(s, subscription, fault, recovered, waitEnd)
+		k.checkStreamDeadline(s, subscription, fault, recovered, waitEnd)
 		restored = max(restored, waitEnd)
 	}
 	return restored

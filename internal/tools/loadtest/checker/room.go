@@ -7,9 +7,10 @@ import (
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// room is the indexed history of one room name, and the result of its checks.
+// room is the indexed history of one room name.
 type room struct {
 	name            string
 	run             *history.Run
@@ -24,27 +25,14 @@ type room struct {
 	reads, webhooks []*history.Record
 	// lossyMessages are the records that sent one, by its data.
 	lossyMessages map[string]*history.Record
-	// webhookSummaries are those of the accepted webhooks, by sequence.
-	webhookSummaries map[uint64][]string
-	// epochOwners has the first welcomed connection of each epoch. checkEpochOwners sets it.
-	epochOwners map[int64]*connection
-	// moves are the changes of owner, each with its recovery time.
-	moves intervalSet
 	// epochRises are the messages that showed a higher epoch than any before them.
 	epochRises []*history.Record
-	// unstable is when the owner may have been unable to commit.
-	unstable intervalSet
-	// restoreObstacles are the periods after which the deadline of a restore starts again. quorumLosses are
-	// such periods too, unless the restore needs no store.
-	restoreObstacles, quorumLosses intervalSet
-	// losslessHandovers are the periods whose outages permit no packet loss.
-	losslessHandovers []interval
 	// delayed is when the packets of any stream may have waited in a queue.
 	delayed []interval
-	// replayLog sets these: the join events of sessions that no client holds, and the events of commands.
-	unclaimedJoins, commandEntries []*logEntry
-
-	result Result
+	// unclaimedJoins are the join events of sessions that no client holds. replayLog sets them.
+	unclaimedJoins []*logEntry
+	// isUnaudited tells that the history has no audit, and audit is a placeholder.
+	isUnaudited bool
 }
 
 // buildRoom indexes records, and returns an error if they break an assumption of the checks.
@@ -75,12 +63,8 @@ func buildRoom(name string, run *history.Run, faults []history.Fault, records []
 	for _, c := range r.clients {
 		if c.hasJoined() {
 			r.sessions[c.getJoinWelcome().SessionID] = c
-			r.findOutages(c)
 		}
 	}
-	r.unstable = r.findUnstablePeriods()
-	r.restoreObstacles, r.quorumLosses = r.findRestoreObstacles()
-	r.losslessHandovers = r.findLosslessHandovers()
 	return r, nil
 }
 
@@ -126,7 +110,7 @@ func (r *room) addRecord(record *history.Record) error {
 
 // skipAudit leaves the checks that need neither the store nor the observer, whose join may have been interrupted.
 func (r *room) skipAudit() {
-	r.result.UnauditedRoomCount = 1
+	r.isUnaudited = true
 	r.audit = &history.Record{Kind: history.KindAudit, Time: r.quiet.end, Audit: &history.Audit{Skipped: true}}
 	if last := len(r.clients) - 1; last >= 0 && r.clients[last].Observer {
 		r.clients = r.clients[:last]
@@ -146,7 +130,7 @@ func (r *room) validateCompleteness() error {
 			return fmt.Errorf("client %q has no join call", c.Identity)
 		case isLive && c.roster == nil:
 			return fmt.Errorf("live client %q has no final roster", c.Identity)
-		case isLive && !hasObserver && r.result.UnauditedRoomCount == 0:
+		case isLive && !hasObserver && !r.isUnaudited:
 			return errors.New("the observer is missing")
 		}
 	}
@@ -172,4 +156,17 @@ func (r *room) findLaterEpoch(epoch int64) *history.Record {
 		}
 	}
 	return nil
+}
+
+// findClient returns the client that holds the session of participant, which may be nil.
+func (r *room) findClient(participant *protocol.Participant) *client {
+	if participant == nil {
+		return nil
+	}
+	return r.sessions[participant.SessionID]
+}
+
+// isMeasured reports whether run is in the measured phase. The recorder ends runs at each phase.
+func (r *room) isMeasured(run *history.PacketRun) bool {
+	return r.measured.start <= run.FirstSent && run.FirstSent < r.measured.end
 }

@@ -69,20 +69,20 @@ func (s *stream) applyTrackSelections(selections []trackSelection) {
 }
 
 // checkTrackSelections requires a large room, and that each list is full of tracks that c could receive.
-func (r *room) checkTrackSelections(c *client) {
+func (k *viewChecker) checkTrackSelections(c *client) {
 	for _, selected := range c.trackSelections {
-		r.countCase(checkPackets)
-		if problem := r.describeSelectionProblem(c, selected); problem != "" {
-			r.reportViolation(checkPackets, c, evidence{selected.record}, "the selection of tracks %s", problem)
+		k.findings.countCase(checkPackets)
+		if problem := k.describeSelectionProblem(c, selected); problem != "" {
+			k.findings.reportViolation(checkPackets, c, evidence{selected.record}, "the selection of tracks %s", problem)
 			return
 		}
 	}
 }
 
-func (r *room) describeSelectionProblem(c *client, selected trackSelection) string {
+func (k *viewChecker) describeSelectionProblem(c *client, selected trackSelection) string {
 	switch audioCount, videoCount := len(selected.Audio), len(selected.Video); {
-	case len(r.clients) <= protocol.MaxSmallRoomSize:
-		return fmt.Sprintf("is for a room of only %d", len(r.clients))
+	case len(k.room.clients) <= protocol.MaxSmallRoomSize:
+		return fmt.Sprintf("is for a room of only %d", len(k.room.clients))
 	case audioCount != 0 && audioCount != protocol.MaxSelectedAudio, videoCount != 0 && videoCount != protocol.MaxSelectedVideo:
 		return fmt.Sprintf("has %d audio and %d video tracks, expected %d and %d, or none", audioCount, videoCount, protocol.MaxSelectedAudio, protocol.MaxSelectedVideo)
 	}
@@ -113,8 +113,8 @@ func (r roster) isLargeFor(identity string) bool {
 
 // describeSelectedMismatch is describeTrackMismatch for a large room. A description must have every unmuted subscription
 // that some selection of the quiet period includes, and may have a bounded number of other subscriptions.
-func (r *room) describeSelectedMismatch(c *client, descriptions []description, state roster, expected [sideCount][]string) (mismatch string) {
-	for _, selected := range c.listSelectionsIn(r.quiet) {
+func (k *viewChecker) describeSelectedMismatch(c *client, descriptions []description, state roster, expected [sideCount][]string) (mismatch string) {
+	for _, selected := range c.listSelectionsIn(k.room.quiet) {
 		var required []string
 		for _, publisher := range state {
 			for _, track := range publisher.Tracks {

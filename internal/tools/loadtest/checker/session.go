@@ -7,33 +7,40 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
+// sessionChecker checks the join, the resumes and the end of each session.
+type sessionChecker struct {
+	room       *room
+	findings   *findings
+	faultModel *faultModel
+}
+
 // checkSession checks how the session of c resumed and ended.
-func (r *room) checkSession(c *client) {
-	r.checkResumes(c)
-	r.checkLifecycleEvents(c)
-	r.checkSessionEnd(c)
-	r.checkEndReason(c)
-	for _, absence := range r.findAbsences(c) {
-		r.checkExpiryDeadline(c, absence)
+func (k *sessionChecker) checkSession(c *client) {
+	k.checkResumes(c)
+	k.checkLifecycleEvents(c)
+	k.checkSessionEnd(c)
+	k.checkEndReason(c)
+	for _, absence := range k.faultModel.findAbsences(c) {
+		k.checkExpiryDeadline(c, absence)
 	}
 }
 
-func (r *room) checkResumes(c *client) {
+func (k *sessionChecker) checkResumes(c *client) {
 	join, end := c.getJoinWelcome(), c.findEndEvent()
 	for _, record := range c.received {
 		welcome, hello := record.Received.Welcome, c.connections[record.Generation].hello
 		if welcome == nil || welcome == join {
 			continue
 		}
-		r.countCase(checkSameSession)
-		r.countCase(checkNoRejoin)
+		k.findings.countCase(checkSameSession)
+		k.findings.countCase(checkNoRejoin)
 		if welcome.SessionID != join.SessionID || welcome.Identity != c.Identity || welcome.Room != join.Room || welcome.RoomInstance != join.RoomInstance {
-			r.reportViolation(checkSameSession, c, evidence{c.attachments[0].welcome, hello, record},
+			k.findings.reportViolation(checkSameSession, c, evidence{c.attachments[0].welcome, hello, record},
 				"session %s of room instance %d resumed as session %s of %q in room %q, instance %d",
 				join.SessionID, join.RoomInstance, welcome.SessionID, welcome.Identity, welcome.Room, welcome.RoomInstance)
 		}
 		if end != nil && welcome.Sequence >= end.Sequence {
-			r.reportViolation(checkExpiry, c, evidence{end.seen, hello, record}, "a resume was accepted after the session ended at sequence %d", end.Sequence)
+			k.findings.reportViolation(checkExpiry, c, evidence{end.seen, hello, record}, "a resume was accepted after the session ended at sequence %d", end.Sequence)
 		}
 	}
 }
@@ -60,38 +67,38 @@ func (c *client) findFinalError() *history.Record {
 	return nil
 }
 
-func (r *room) checkLifecycleEvents(c *client) {
+func (k *sessionChecker) checkLifecycleEvents(c *client) {
 	for _, entry := range c.lifecycle {
 		if entry.Participant != nil && entry.client == c && entry.Sequence > c.getJoinWelcome().Sequence {
-			r.reportViolation(checkNoRejoin, c, evidence{c.attachments[0].welcome, entry.seen}, "the session joined again at sequence %d", entry.Sequence)
+			k.findings.reportViolation(checkNoRejoin, c, evidence{c.attachments[0].welcome, entry.seen}, "the session joined again at sequence %d", entry.Sequence)
 		}
 	}
 	end := c.findEndEvent()
-	if end == nil || end.request != nil || end.command != nil || r.isReplacedBy(c, end.seen.Time) && (end.Type == protocol.EventReplaced || c.closed == nil) {
+	if end == nil || end.request != nil || end.command != nil || k.isReplacedBy(c, end.seen.Time) && (end.Type == protocol.EventReplaced || c.closed == nil) {
 		return
 	}
-	absence := r.findFinalAbsence(c)
+	absence := k.findFinalAbsence(c)
 	records := evidence{c.getLastAttachment().welcome, end.seen}
-	if absence.duration() < r.run.Settings.ResumeWindow || end.Reason != protocol.CodeSessionExpired {
-		r.reportViolation(checkNoRejoin, c, records, "event %s ended a session that was absent for only %v", formatJSON(end.Event), absence.duration())
+	if absence.duration() < k.room.run.Settings.ResumeWindow || end.Reason != protocol.CodeSessionExpired {
+		k.findings.reportViolation(checkNoRejoin, c, records, "event %s ended a session that was absent for only %v", formatJSON(end.Event), absence.duration())
 		return
 	}
-	r.countCase(checkExpiry)
-	if elapsed := end.seen.Time - absence.start; elapsed < r.run.Settings.ResumeWindow {
-		r.reportViolation(checkExpiry, c, records, "the session expired %v after its disconnect, expected at least %v", elapsed, r.run.Settings.ResumeWindow)
+	k.findings.countCase(checkExpiry)
+	if elapsed := end.seen.Time - absence.start; elapsed < k.room.run.Settings.ResumeWindow {
+		k.findings.reportViolation(checkExpiry, c, records, "the session expired %v after its disconnect, expected at least %v", elapsed, k.room.run.Settings.ResumeWindow)
 	}
 }
 
 // isReplacedBy reports whether a later client with the identity of c had called Join by the given time.
-func (r *room) isReplacedBy(c *client, at history.Time) bool {
-	return slices.ContainsFunc(r.clients[c.number:], func(other *client) bool {
+func (k *sessionChecker) isReplacedBy(c *client, at history.Time) bool {
+	return slices.ContainsFunc(k.room.clients[c.number:], func(other *client) bool {
 		return other.Identity == c.Identity && other.joinCall.Time <= at
 	})
 }
 
 // findFinalAbsence returns the period from the last disconnect of c until it could reach the cluster
 // again. It has no end if the application gave the session up within the resume window.
-func (r *room) findFinalAbsence(c *client) interval {
+func (k *sessionChecker) findFinalAbsence(c *client) interval {
 	sinceAttached := interval{c.getLastAttachment().getStart(), c.end}
 	absence := interval{c.end, c.end}
 	for _, outage := range slices.Backward(c.outages.intersect(sinceAttached)) {
@@ -100,13 +107,13 @@ func (r *room) findFinalAbsence(c *client) interval {
 			absence = interval{outage.start, outage.start}
 		}
 	}
-	window := interval{absence.start, absence.start + r.run.Settings.ResumeWindow}
+	window := interval{absence.start, absence.start + k.room.run.Settings.ResumeWindow}
 	if getTime(c.departure) <= window.end {
 		return interval{absence.start, never}
 	}
 	unreachable := slices.Clone(c.disconnected)
 	if !c.hasReplyIn(window) {
-		unreachable = append(unreachable, r.findNodeFaults(c, isClientPartition)...)
+		unreachable = append(unreachable, k.faultModel.findNodeFaults(c, isClientPartition)...)
 	}
 	for _, period := range unreachable {
 		if period.overlaps(window) {
@@ -129,34 +136,34 @@ func (c *client) hasReplyIn(period interval) bool {
 
 // checkSessionEnd checks that c is connected in the end, unless its session ended for a valid reason,
 // and that a client whose session expired is told so.
-func (r *room) checkSessionEnd(c *client) {
+func (k *sessionChecker) checkSessionEnd(c *client) {
 	refusal := c.findFinalError()
 	terminated := min(getTime(refusal), getTime(c.ended))
-	isStuck := c.end >= r.quiet.end && c.outages.contains(interval{r.quiet.start, c.end})
+	isStuck := c.end >= k.room.quiet.end && c.outages.contains(interval{k.room.quiet.start, c.end})
 	end := c.findEndEvent()
 	isModerated := end != nil && end.command != nil && end.command.Start <= terminated
-	if (terminated >= getTime(c.departure) || isModerated) && !isStuck || r.isReplacedBy(c, min(terminated, c.end)) {
+	if (terminated >= getTime(c.departure) || isModerated) && !isStuck || k.isReplacedBy(c, min(terminated, c.end)) {
 		return
 	}
-	absence := r.findFinalAbsence(c)
+	absence := k.findFinalAbsence(c)
 	records := evidence{c.getLastAttachment().welcome, c.getLastAttachment().closed, refusal, c.ended, c.roster}
 	switch {
-	case absence.duration() < r.run.Settings.ResumeWindow:
+	case absence.duration() < k.room.run.Settings.ResumeWindow:
 		c.unrecovered = true
-		r.countCase(checkSameSession)
-		r.reportViolation(checkSameSession, c, records, "the session never resumed after its disconnect at %v, although it was absent for only %v",
+		k.findings.countCase(checkSameSession)
+		k.findings.reportViolation(checkSameSession, c, records, "the session never resumed after its disconnect at %v, although it was absent for only %v",
 			absence.start, absence.duration())
-	case absence.end > r.quiet.start:
+	case absence.end > k.room.quiet.start:
 	case refusal == nil || !slices.Contains([]protocol.ErrorCode{protocol.CodeSessionExpired, protocol.CodeSessionNotFound}, refusal.Received.Error.Code):
-		r.reportViolation(checkExpiry, c, records, "after an absence of %v the session was neither resumed nor refused as expired", absence.duration())
+		k.findings.reportViolation(checkExpiry, c, records, "after an absence of %v the session was neither resumed nor refused as expired", absence.duration())
 	}
 }
 
 // checkEndReason checks that the SDK reported the reason that the log has for the end of the session.
-func (r *room) checkEndReason(c *client) {
+func (k *sessionChecker) checkEndReason(c *client) {
 	code, end := c.getEndCode(), c.findEndEvent()
 	if code == protocol.CodeLeaveTimeout {
-		r.checkLeaveTimeout(c)
+		k.checkLeaveTimeout(c)
 		return
 	}
 	if code == "" || getTime(c.closed) <= c.ended.Time {
@@ -164,45 +171,45 @@ func (r *room) checkEndReason(c *client) {
 	}
 	if end == nil {
 		// checkSessionEnd reports a session that ended without a leave.
-		if getTime(c.departure) <= c.ended.Time && c.ended.Time < r.quiet.start && c.hasLastingWitness(r.quiet.end) {
-			r.reportViolation(checkOutcomes, c, evidence{c.ended}, "the SDK ended the session with %s, but no event ended it", code)
+		if getTime(c.departure) <= c.ended.Time && c.ended.Time < k.room.quiet.start && c.hasLastingWitness(k.room.quiet.end) {
+			k.findings.reportViolation(checkOutcomes, c, evidence{c.ended}, "the SDK ended the session with %s, but no event ended it", code)
 		}
 		return
 	}
 	// A room forgets an expired session after some time.
 	if expected := end.getEndReason(); code != expected && (code != protocol.CodeSessionNotFound || expected != protocol.CodeSessionExpired) {
-		r.reportViolation(checkOutcomes, c, evidence{end.seen, c.ended}, "the SDK ended the session with %s, but the log has the reason %s", code, expected)
+		k.findings.reportViolation(checkOutcomes, c, evidence{end.seen, c.ended}, "the SDK ended the session with %s, but the log has the reason %s", code, expected)
 	}
 }
 
 // checkExpiryDeadline checks that a stable owner ends a session that stays away.
-func (r *room) checkExpiryDeadline(c *client, absence interval) {
-	limit := r.run.Settings.ResumeWindow + expiryTimeout
-	stable, found := absence.subtract(r.unstable).findLasting(limit)
+func (k *sessionChecker) checkExpiryDeadline(c *client, absence interval) {
+	limit := k.room.run.Settings.ResumeWindow + expiryTimeout
+	stable, found := absence.subtract(k.faultModel.unstable).findLasting(limit)
 	if !found {
 		if absence.duration() >= limit {
-			r.countExemption(exemptLateExpiry)
+			k.findings.countExemption(exemptLateExpiry)
 		}
 		return
 	}
-	r.countCase(checkExpiry)
+	k.findings.countCase(checkExpiry)
 	period := interval{stable.start, stable.start + limit}
 	end := c.findEndEvent()
 	if end != nil && end.seen.Time <= period.end {
 		return
 	}
-	if proof := r.findLiveSession(c, period); proof != nil || c.hasWitness(period) && (end != nil || c.isIn(r.audit.Audit.Participants)) {
-		r.reportViolation(checkExpiry, c, evidence{c.getLastAttachment().welcome, c.closed, proof},
+	if proof := k.findLiveSession(c, period); proof != nil || c.hasWitness(period) && (end != nil || c.isIn(k.room.audit.Audit.Participants)) {
+		k.findings.reportViolation(checkExpiry, c, evidence{c.getLastAttachment().welcome, c.closed, proof},
 			"the session was absent from %v and had not expired %v later", period.start, limit)
 	}
 }
 
 // findLiveSession returns a welcome which shows that the owner of period still had the session of c
 // after it, or nil.
-func (r *room) findLiveSession(c *client, period interval) *history.Record {
+func (k *sessionChecker) findLiveSession(c *client, period interval) *history.Record {
 	for _, other := range c.log.clients {
 		for _, attachment := range other.attachments {
-			isSameOwner := getTime(r.findLaterEpoch(attachment.getEpoch()-1)) <= period.start
+			isSameOwner := getTime(k.room.findLaterEpoch(attachment.getEpoch()-1)) <= period.start
 			if isSameOwner && attachment.hello.Time > period.end && (other == c || c.isIn(attachment.getWelcome().Participants)) {
 				return attachment.welcome
 			}
@@ -215,4 +222,25 @@ func (c *client) isIn(participants []protocol.Participant) bool {
 	return slices.ContainsFunc(participants, func(participant protocol.Participant) bool {
 		return participant.SessionID == c.getJoinWelcome().SessionID
 	})
+}
+
+// checkQuietConnection requires that c stays connected throughout the quiet period.
+func (k *sessionChecker) checkQuietConnection(c *client) {
+	if c.Lossy || c.end < k.room.quiet.end || c.outages.contains(k.room.quiet) {
+		return // checkSessionEnd reports the last case
+	}
+	if reconnecting := c.findReconnectingStates().intersect(k.room.quiet); reconnecting.sumDurations() > 0 {
+		k.findings.reportViolation(checkQuiet, c, evidence{c.getLastAttachment().welcome},
+			"it was reconnecting from %v to %v, in the quiet period", reconnecting[0].start, reconnecting[0].end)
+	}
+}
+
+// checkLeaveTimeout accepts the unknown outcome of a leave only after leaveTimeout of faults.
+func (k *sessionChecker) checkLeaveTimeout(c *client) {
+	k.findings.countCase(checkOutcomes)
+	leaving := interval{getTime(c.departure), c.ended.Time}
+	storeFaults := k.faultModel.findFaultPeriods(func(fault history.Fault) bool { return fault.StoreMember != "" })
+	if available := leaving.subtract(c.explainedOutages, storeFaults).sumDurations(); leaving.duration() < leaveTimeout || available > observationMargin && !c.Lossy {
+		k.findings.reportViolation(checkOutcomes, c, evidence{c.departure, c.ended}, "its leave ended with %s after %v, of which %v had no fault", protocol.CodeLeaveTimeout, leaving.duration(), available)
+	}
 }

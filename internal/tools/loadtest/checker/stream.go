@@ -153,7 +153,7 @@ func (s *stream) endSubscription(end commit) {
 }
 
 // resolveStreams completes the streams of c after the logs have been replayed.
-func (r *room) resolveStreams(c *client) {
+func (r *room) resolveStreams(c *client) (videoPauseCount int) {
 	for _, q := range c.listRequests() {
 		if s := c.streams[q.TrackID]; s != nil && (q.Action == protocol.ActionSubscribe || q.Action == protocol.ActionUnsubscribe) {
 			s.requests = append(s.requests, q)
@@ -165,7 +165,7 @@ func (r *room) resolveStreams(c *client) {
 		slices.SortStableFunc(s.runs, func(a, b *history.Record) int { return cmp.Compare(a.Packets.First, b.Packets.First) })
 		if s.track.isVideo {
 			s.pauses = c.findPauses(trackID)
-			r.result.Measurements.VideoPauses += len(s.pauses)
+			videoPauseCount += len(s.pauses)
 		}
 		if s.track.publisher == nil {
 			s.subscriptions = nil // a client that never got its welcome has no transport
@@ -179,6 +179,7 @@ func (r *room) resolveStreams(c *client) {
 		s.applyTrackSelections(c.trackSelections)
 	}
 	c.resolveAudioPauses()
+	return videoPauseCount
 }
 
 // findConnectedPeriods returns the parts of period in which the stream was neither paused nor withheld, and neither end had an outage.

@@ -18,54 +18,61 @@ type snapshot struct {
 	check checkID
 }
 
+// viewChecker compares rosters and negotiated tracks with the state that the events give.
+type viewChecker struct {
+	room       *room
+	findings   *findings
+	faultModel *faultModel
+}
+
 // listSnapshots groups the snapshots of log by sequence.
-func (r *room) listSnapshots(log *eventLog) map[uint64][]snapshot {
+func (k *viewChecker) listSnapshots(log *eventLog) map[uint64][]snapshot {
 	snapshots := map[uint64][]snapshot{}
 	for _, c := range log.clients {
 		check, welcome := checkOneOrder, c.getJoinWelcome()
 		if c.Observer {
-			check = r.selectDurabilityCheck(0)
+			check = k.room.selectDurabilityCheck(0)
 		}
 		snapshots[welcome.Sequence] = append(snapshots[welcome.Sequence], snapshot{c.attachments[0].welcome, removeHidden(welcome.Participants), &welcome.RoomInfo, check})
 	}
-	if audit := r.audit.Audit; audit.Instance == log.instance {
-		snapshots[audit.Sequence] = append(snapshots[audit.Sequence], snapshot{r.audit, removeHidden(audit.Participants), &audit.Room, r.selectDurabilityCheck(0)})
+	if audit := k.room.audit.Audit; audit.Instance == log.instance {
+		snapshots[audit.Sequence] = append(snapshots[audit.Sequence], snapshot{k.room.audit, removeHidden(audit.Participants), &audit.Room, k.room.selectDurabilityCheck(0)})
 	}
-	for _, record := range r.reads {
+	for _, record := range k.room.reads {
 		if record.Read.IsFinal && slices.ContainsFunc(log.clients, func(c *client) bool { return c.end >= record.Time }) {
-			snapshots[record.Read.Sequence] = append(snapshots[record.Read.Sequence], snapshot{record, removeHidden(record.Read.Participants), nil, r.selectDurabilityCheck(0)})
+			snapshots[record.Read.Sequence] = append(snapshots[record.Read.Sequence], snapshot{record, removeHidden(record.Read.Participants), nil, k.room.selectDurabilityCheck(0)})
 		}
 	}
 	return snapshots
 }
 
 // checkSnapshot compares a snapshot with the state that the events up to its sequence produce.
-func (r *room) checkSnapshot(snapshot snapshot, expected roster) {
+func (k *viewChecker) checkSnapshot(snapshot snapshot, expected roster) {
 	actual := newRoster(snapshot.participants)
-	r.countCase(snapshot.check)
+	k.findings.countCase(snapshot.check)
 	if len(actual) != len(snapshot.participants) {
-		r.reportViolation(checkNoDuplicate, nil, evidence{snapshot.record},
+		k.findings.reportViolation(checkNoDuplicate, nil, evidence{snapshot.record},
 			"a roster has %d sessions for %d identities", len(snapshot.participants), len(actual))
 	}
 	hasResumed := func(c *client) bool {
 		return c != nil && len(c.attachments) > 1 && c.attachments[1].attached.Time <= snapshot.record.Time
 	}
 	for _, participant := range expected {
-		if hasResumed(r.findClient(participant)) {
-			r.countCase(checkStateKept)
+		if hasResumed(k.room.findClient(participant)) {
+			k.findings.countCase(checkStateKept)
 		}
 	}
 	identity, found := expected.findDifference(actual)
 	if !found {
 		return
 	}
-	check, c := snapshot.check, r.findClient(expected[identity])
+	check, c := snapshot.check, k.room.findClient(expected[identity])
 	if hasResumed(c) && !hasSameMedia(expected[identity], actual[identity]) {
 		check = checkStateKept
 	} else if expected.differsOnlyInAttributes(actual, identity) {
 		check = checkAttributes
 	}
-	r.reportViolation(check, c, evidence{snapshot.record}, "the cluster's %s", describeDifference(identity, actual, expected))
+	k.findings.reportViolation(check, c, evidence{snapshot.record}, "the cluster's %s", describeDifference(identity, actual, expected))
 }
 
 func describeDifference(identity string, actual, expected roster) string {
@@ -88,40 +95,40 @@ type quietView struct {
 // listQuietViews returns the roster and the negotiated tracks of each live client, also on its standby link.
 // checkSession
 // reports a client that was disconnected for the whole quiet period, and checkSnapshot the observer.
-func (r *room) listQuietViews(log *eventLog) []*quietView {
+func (k *viewChecker) listQuietViews(log *eventLog) []*quietView {
 	var committed uint64
 	for _, c := range log.clients {
-		if c.attachments[0].attached.Time <= r.quiet.start {
-			committed = max(committed, c.getAppliedSequence(r.quiet.start))
+		if c.attachments[0].attached.Time <= k.room.quiet.start {
+			committed = max(committed, c.getAppliedSequence(k.room.quiet.start))
 		}
 	}
 	var views []*quietView
 	for _, c := range log.clients {
-		if c.Observer || c.roster == nil || c.end < c.roster.Time || c.outages.contains(r.quiet) {
+		if c.Observer || c.roster == nil || c.end < c.roster.Time || c.outages.contains(k.room.quiet) {
 			continue
 		}
 		first, last := committed, max(committed, c.getAppliedSequence(never))
-		since := r.quiet.end
-		if c.outages.overlaps(r.quiet) {
-			first, since = c.getAppliedSequence(r.quiet.start), r.quiet.start
+		since := k.room.quiet.end
+		if c.outages.overlaps(k.room.quiet) {
+			first, since = c.getAppliedSequence(k.room.quiet.start), k.room.quiet.start
 		}
 		descriptions := c.signaling.descriptions.listInEffect(interval{since, c.end})
 		describeTracks := func(state roster, groups assignment) string {
-			return r.describeTrackMismatch(c, descriptions, state, groups)
+			return k.describeTrackMismatch(c, descriptions, state, groups)
 		}
 		views = append(views,
 			&quietView{client: c, record: c.roster, first: first, last: last, describeMismatch: c.describeRosterMismatch},
 			&quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: describeTracks})
-		if link := r.findStandbyLink(c, r.quiet.start); link != nil && getTime(link.closed) > c.roster.Time {
-			views = append(views, r.newStandbyView(c, link.transport.descriptions.listInEffect(interval{since, c.end}), first, last))
+		if link := k.faultModel.findStandbyLink(c, k.room.quiet.start); link != nil && getTime(link.closed) > c.roster.Time {
+			views = append(views, k.newStandbyView(c, link.transport.descriptions.listInEffect(interval{since, c.end}), first, last))
 		}
 	}
 	return views
 }
 
-func (r *room) newStandbyView(c *client, descriptions []description, first, last uint64) *quietView {
+func (k *viewChecker) newStandbyView(c *client, descriptions []description, first, last uint64) *quietView {
 	return &quietView{client: c, record: descriptions[0].record, first: first, last: last, describeMismatch: func(state roster, groups assignment) string {
-		if mismatch := r.describeTrackMismatch(c, descriptions, state, groups); mismatch != "" {
+		if mismatch := k.describeTrackMismatch(c, descriptions, state, groups); mismatch != "" {
 			return "standby link's " + mismatch
 		}
 		return ""
@@ -137,10 +144,10 @@ func (v *quietView) compareState(sequence uint64, state roster, groups assignmen
 	}
 }
 
-func (r *room) checkQuietView(view *quietView) {
-	r.countCase(checkQuiet)
+func (k *viewChecker) checkQuietView(view *quietView) {
+	k.findings.countCase(checkQuiet)
 	if view.mismatch != "" {
-		r.reportViolation(checkQuiet, view.client, evidence{view.record}, "at sequence %d its %s", view.first, view.mismatch)
+		k.findings.reportViolation(checkQuiet, view.client, evidence{view.record}, "at sequence %d its %s", view.first, view.mismatch)
 	}
 }
 
@@ -153,10 +160,10 @@ func (c *client) describeRosterMismatch(expected roster, _ assignment) string {
 }
 
 // describeTrackMismatch returns "" if one of descriptions has exactly the tracks that c should have in state.
-func (r *room) describeTrackMismatch(c *client, descriptions []description, state roster, groups assignment) string {
+func (k *viewChecker) describeTrackMismatch(c *client, descriptions []description, state roster, groups assignment) string {
 	expected := state.listTracks(c.Identity, groups)
 	if state.isLargeFor(c.Identity) {
-		return r.describeSelectedMismatch(c, descriptions, state, expected)
+		return k.describeSelectedMismatch(c, descriptions, state, expected)
 	}
 	for _, candidate := range descriptions {
 		if slices.EqualFunc(candidate.tracks[:], expected[:], slices.Equal) {

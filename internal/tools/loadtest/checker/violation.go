@@ -83,13 +83,19 @@ var checkTitles = [...]string{
 // evidence lists the records that show a violation. Nil elements are ignored.
 type evidence []*history.Record
 
-func (r *room) countCase(check checkID) {
-	r.result.Checks[check-1].CaseCount++
+// findings collects the violations, the counts and the measurements of one room.
+type findings struct {
+	room   *room
+	result Result
+}
+
+func (f *findings) countCase(check checkID) {
+	f.result.Checks[check-1].CaseCount++
 }
 
 // reportViolation records a failure of check. participant is nil if it concerns the whole room.
-func (r *room) reportViolation(check checkID, participant *client, records evidence, format string, args ...any) {
-	result := &r.result.Checks[check-1]
+func (f *findings) reportViolation(check checkID, participant *client, records evidence, format string, args ...any) {
+	result := &f.result.Checks[check-1]
 	if result.ViolationCount++; result.ViolationCount > maxViolations {
 		return
 	}
@@ -98,11 +104,11 @@ func (r *room) reportViolation(check checkID, participant *client, records evide
 			args[i] = duration.Round(time.Millisecond)
 		}
 	}
-	violation := Violation{Check: int(check), Room: r.name, Detail: fmt.Sprintf(format, args...), Timeline: r.formatTimeline(participant, records)}
+	violation := Violation{Check: int(check), Room: f.room.name, Detail: fmt.Sprintf(format, args...), Timeline: f.formatTimeline(participant, records)}
 	if participant != nil {
 		violation.Participant = participant.Identity
 	}
-	r.result.Violations = append(r.result.Violations, violation)
+	f.result.Violations = append(f.result.Violations, violation)
 }
 
 type timelineEntry struct {
@@ -111,17 +117,17 @@ type timelineEntry struct {
 }
 
 // formatTimeline lists records and the last faults of the cluster or of participant before them.
-func (r *room) formatTimeline(participant *client, records evidence) []string {
+func (f *findings) formatTimeline(participant *client, records evidence) []string {
 	var entries []timelineEntry
 	var latest history.Time
 	for i, record := range records {
 		if record != nil && !slices.Contains(records[:i], record) {
-			entry := r.describeRecord(record)
+			entry := f.describeRecord(record)
 			entries, latest = append(entries, entry), max(latest, entry.time)
 		}
 	}
 	var faults []timelineEntry
-	for _, fault := range r.faults {
+	for _, fault := range f.room.faults {
 		target := fault.Node + fault.StoreMember
 		if participant != nil && fault.Client == participant.number {
 			target = participant.Identity
@@ -139,10 +145,10 @@ func (r *room) formatTimeline(participant *client, records evidence) []string {
 	return lines
 }
 
-func (r *room) describeRecord(record *history.Record) timelineEntry {
+func (f *findings) describeRecord(record *history.Record) timelineEntry {
 	author := "backend"
 	if record.Client > 0 {
-		author = r.clients[record.Client-1].Identity
+		author = f.room.clients[record.Client-1].Identity
 	}
 	// The outer fields hide those of the record that the line already shows.
 	content := formatJSON(struct {

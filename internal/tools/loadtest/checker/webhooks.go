@@ -22,24 +22,24 @@ type webhookBody struct {
 
 // checkWebhookOrder checks the signatures, numbers and repetitions of the webhooks of a room that had one instance.
 // It returns the sorted summaries of the accepted ones by the sequence of their event.
-func (r *room) checkWebhookOrder() (summaries map[uint64][]string) {
+func (k *logChecker) checkWebhookOrder() (summaries map[uint64][]string) {
 	firstCopies, summaries := map[uint64]*history.Record{}, map[uint64][]string{}
 	var lastAcceptedNumber uint64
-	for _, record := range r.webhooks {
-		r.countCase(checkWebhooks)
+	for _, record := range k.room.webhooks {
+		k.findings.countCase(checkWebhooks)
 		webhook := record.Webhook
 		var body webhookBody
 		if err := json.Unmarshal([]byte(webhook.Body), &body); err != nil || !webhook.IsAuthentic {
-			r.reportViolation(checkWebhooks, nil, evidence{record}, "webhook %q is malformed or has an invalid signature", webhook.ID)
+			k.findings.reportViolation(checkWebhooks, nil, evidence{record}, "webhook %q is malformed or has an invalid signature", webhook.ID)
 		}
 		number, sequence := body.Data.Number, body.Data.Sequence
 		if first := firstCopies[number]; first == nil {
 			firstCopies[number] = record
 			if number != lastAcceptedNumber+1 {
-				r.reportViolation(checkWebhooks, nil, evidence{record}, "webhook %d arrived when %d was the last one accepted", number, lastAcceptedNumber)
+				k.findings.reportViolation(checkWebhooks, nil, evidence{record}, "webhook %d arrived when %d was the last one accepted", number, lastAcceptedNumber)
 			}
 		} else if first.Webhook.ID != webhook.ID || first.Webhook.Body != webhook.Body {
-			r.reportViolation(checkWebhooks, nil, evidence{first, record}, "two different webhooks have the number %d", number)
+			k.findings.reportViolation(checkWebhooks, nil, evidence{first, record}, "two different webhooks have the number %d", number)
 		}
 		if webhook.IsAccepted && number > lastAcceptedNumber {
 			lastAcceptedNumber = number
@@ -56,12 +56,12 @@ func (p *replay) checkEventWebhooks(entry *logEntry, before protocol.Participant
 }
 
 func (p *replay) compareWebhooks(entry *logEntry, expected []string) {
-	if !p.run.Settings.HasWebhooks || !p.exact || entry.seen.Time > p.quiet.start {
+	if !p.room.run.Settings.HasWebhooks || !p.exact || entry.seen.Time > p.room.quiet.start {
 		return
 	}
-	p.countCase(checkWebhooks)
+	p.findings.countCase(checkWebhooks)
 	if actual := p.webhookSummaries[entry.Sequence]; !slices.Equal(actual, expected) {
-		p.reportViolation(checkWebhooks, entry.client, evidence{entry.seen}, "event %d has the webhooks %q, expected %q", entry.Sequence, actual, expected)
+		p.findings.reportViolation(checkWebhooks, entry.client, evidence{entry.seen}, "event %d has the webhooks %q, expected %q", entry.Sequence, actual, expected)
 	}
 }
 
