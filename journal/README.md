@@ -55,6 +55,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 
 - [Breakout groups as one map in the roster](decisions/groups.md)
 - [Quality records travel with the standby's feed](decisions/quality-records.md)
+- [Two recorders overlap in a planned change](decisions/recorder-succession.md)
 - [The room as an immutable value over a fenced log](decisions/room-log.md)
 - [Bounding a log, and rooms that cannot run](decisions/room-limits.md)
 - [Acknowledgements in a burst](decisions/acknowledgement-time.md)
