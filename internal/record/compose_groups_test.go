@@ -8,6 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/record/archive"
@@ -119,7 +120,7 @@ func TestOverlappingPartsGiveEachTimeAndEachEventOnce(t *testing.T) {
 		predecessor.Go(func() {
 			first.runUntil(microphone.span.end)
 			first.stop <- reasonShutdown
-			<-first.done
+			assert.NoError(t, <-first.done)
 		})
 
 		time.Sleep(4 * time.Second)
