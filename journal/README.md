@@ -31,6 +31,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Time from a new transport to usable video](decisions/media-restore-time.md)
 - [Hedged audio](decisions/hedged-audio.md)
 - [Index grants](decisions/index-grants.md)
+- [The moving transport, end to end](decisions/moving-transport.md)
 - [Shadow checkpoints](decisions/shadow-checkpoints.md)
 - [What a stream's state is](decisions/stream-state.md)
 - [Moving a browser's transport](decisions/browser-ice.md)

@@ -14,9 +14,7 @@ func (k *packetChecker) findHedgedFault(s *stream, missing gap, active intervalS
 	}
 	// The standby negotiates a track, and learns of an unmute, after the owner.
 	paddedPeriod := missing.dropped.expand(2 * observationMargin)
-	faults := slices.DeleteFunc(slices.Clone(k.room.faults), func(fault history.Fault) bool {
-		return !paddedPeriod.overlaps(interval{fault.Start, fault.End})
-	})
+	faults := k.room.listFaults(paddedPeriod)
 	if len(faults) != 1 || faults[0].Node == "" || !active.contains(paddedPeriod) || s.withheld.overlaps(paddedPeriod) {
 		return history.Fault{}, false
 	}
@@ -25,6 +23,10 @@ func (k *packetChecker) findHedgedFault(s *stream, missing gap, active intervalS
 	mayLackCopies := slices.ContainsFunc(k.room.delayed, interval{fault.Start - settleTimeout, fault.Start}.overlaps)
 	standbyName := k.findUsedStandby(s.subscriber, fault)
 	return fault, !mayLackCopies && standbyName != "" && standbyName == k.findUsedStandby(s.track.publisher, fault)
+}
+
+func (r *room) listFaults(period interval) []history.Fault {
+	return slices.DeleteFunc(slices.Clone(r.faults), func(fault history.Fault) bool { return !period.overlaps(interval{fault.Start, fault.End}) })
 }
 
 // findUsedStandby returns the node of the standby link to which c moved within observationMargin of fault, or "".

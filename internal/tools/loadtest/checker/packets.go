@@ -122,6 +122,7 @@ func (k *packetChecker) checkGap(s *stream, missing gap, active, connected inter
 	switch {
 	case !isInterior && !isTooLong && !k.isGapUnexplained(s, missing) && !k.isGapInFailover(s, missing):
 		k.checkHedgedAudio(s, missing, active)
+		k.checkMovedVideo(s, missing, active)
 		missingCount := lostCount
 		if lostCount = k.countOutageLoss(s, missing, paddedPeriod); lostCount > 0 {
 			k.findings.countExemption(exemptGapInOutage)

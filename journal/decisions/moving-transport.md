@@ -1,0 +1,45 @@
+# The moving transport, end to end
+
+## Problem
+
+With two links, a takeover loses the outage's video and costs a keyframe per camera. [Index grants](index-grants.md) let a standby continue the client's first transport instead, and [a stream's state](stream-state.md) lists what it must know.
+This entry has the design around the media engine: who decides, what is signaled, and what happens when it does not work. [docs/moving-transport.md](../../docs/moving-transport.md) describes the result.
+The constraint was that the audio gap, about 105 ms with hedged audio, must not get worse.
+
+## One transport or two
+
+| Option | Audio gap | Cost at 45,000 clients | Verdict |
+| --- | --- | --- | --- |
+| **Keep the second transport, and move the first on top of it** | The hedge's, unchanged | The second link as before, plus the mirror and one check per client every 2 s | Chosen. Whatever keeps a transport from moving leaves the previous takeover |
+| One transport, whose checked path carries the hedge | The same, if it worked | Saves the second handshake and its SDP | A standby that has not activated may use no index of a stream: its first packet would advance the rollover counter for good. It would need SSRCs of its own for the hedge, which a browser must negotiate, or the owner's ciphertext, which the transport-wide numbers prevent. Every failed condition would mean a cold resume. Not built |
+| One transport, without a hedge | Detection plus a round trip: up to 430 ms after a pause | The least | Worse than before |
+| No shared keys: give video packets identities as audio has, and resend the outage on the second link | The hedge's | No mirror | It would work for the Go SDK without any grant, but not in a browser, which has a decoder per connection. Not built |
+
+## All of a room's transports, or none
+
+| Option | Consequence |
+| --- | --- |
+| Each transport moves if it can | A moved publisher sends no keyframe, so a subscriber on its second link loses a round trip of video, also in a planned move. That subscriber's audio would need two sources, because the copies and the originals arrive on different transports |
+| **The standby moves all or none** | No stream crosses between the two kinds, and a room with one older client behaves exactly as before. One client that is negotiating costs its room the keyframes |
+
+The copies on the second transports bridge the round trip between the activation and the first resent packet. They stay in a forwarding group of their own, so the engine still has one source per track.
+
+## Comparing the negotiation
+
+The plan was to compare ids and a hash after the takeover, and to make a new transport on a mismatch. That is slower than the second link, so the comparison now happens beforehand: the client pings the standby whenever its version changes.
+The version is that of the node's last description. A hash adds nothing, because only one replica negotiates on a transport between two comparisons. A client offer without an answer is no mismatch; the standby answers it.
+
+## What the simulator found
+
+It runs the real replicas and clients with a model of the mirror that offers more stale copies than an engine would. A fifth of its seeds have an older client or node.
+
+| Seeds | Failure | Fix |
+| --- | --- | --- |
+| 2 of 400 | In a planned move, the owner sent an offer between the target's check and its claim. The client resumed cold, and lost packets | The owner pauses its negotiations, and the target waits 150 ms for the mirror |
+| 2 of 1,500 | The pause outlasted the move, so a quick move back found links without their streams | It ends 300 ms after the replica follows again |
+| 1 of 1,000 | The client had closed its link to the standby that then continued its transport. It named that transport in every hello, and refused every welcome | Such a welcome closes the transport |
+| 2 of 3,000 | A former owner discarded its transports after 2 s, because their grants were open, in the middle of a move back | A standby that does not continue a transport releases it |
+| 1 of 3,000 | A resume that named the second transport was followed by `move`, and the application's view of the negotiation stayed with the closed one | The view follows the move |
+
+Real processes found one more, in 9 of 10 runs. An owner died 500 ms after it had taken its transports back from a dead standby. No receiver report had confirmed that, so the next grant had no streams, and each needed an offer and a keyframe.
+A transport now counts as negotiating until its sending streams are confirmed.
