@@ -23,7 +23,8 @@ var pathStates = map[mediaclient.State]clientstate.PathState{
 type mediaTransport struct {
 	*mediaclient.Conn
 	codecs codecTable
-	// The streams belong to the driver's goroutine.
+	// The remaining fields belong to the driver's goroutine.
+	isReplaced         bool
 	sending, receiving []table.Stream
 }
 
@@ -37,7 +38,7 @@ type activeLink struct {
 type route struct {
 	// active is the transport to send on, and primary the one to the owner. Either may be nil.
 	active, primary *mediaTransport
-	// standbys are all transports but active. They get copies of the audio if sendsCopies is set.
+	// standbys are all transports but active and the replaced ones. They get copies of the audio if sendsCopies is set.
 	standbys    []*mediaTransport
 	sendsCopies bool
 }
@@ -101,6 +102,10 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 		if moved := d.transports[effect.TransportID]; moved != nil {
 			moved.MoveToNode(mediaclient.Node{Name: effect.Node.Name, URL: effect.Node.URL, Candidates: effect.Candidates})
 		}
+		if replaced := d.transports[effect.ReplacedID]; replaced != nil {
+			replaced.isReplaced = true
+			d.publishRoute()
+		}
 	case clientstate.RebindTransport:
 		for _, open := range d.transports {
 			open.Rebind()
@@ -122,7 +127,7 @@ func (d *driver) executeMediaEffect(effect clientstate.Effect) {
 func (d *driver) publishRoute() {
 	next := &route{active: d.transports[d.selection.SendID], primary: d.transports[d.selection.PrimaryID], sendsCopies: !d.session.config.NoAudioCopies}
 	for _, open := range d.transports {
-		if open != next.active {
+		if open != next.active && !open.isReplaced {
 			next.standbys = append(next.standbys, open)
 		}
 	}

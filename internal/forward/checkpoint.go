@@ -67,8 +67,16 @@ func (u *uplink) delaysReport() bool {
 // GetSession implements mirror.State.
 func (m *peerMirror) GetSession() *transport.Session { return m.peer.session }
 
-// GetSignaling implements mirror.State.
-func (m *peerMirror) GetSignaling() []byte { return m.peer.entry.Signaling }
+// GetSignaling implements mirror.State. It is nil while a takeover would interrupt a stream that is in no grant yet, so the standby
+// uses the second links.
+func (m *peerMirror) GetSignaling() []byte {
+	for _, g := range m.watched {
+		if d := g.downlink; d != nil && g.stream != nil && g.stream.HasReservations() && !d.isPaused && d.track.source != nil && !d.track.source.IsIdle(m.peer.router.now) {
+			return nil
+		}
+	}
+	return m.peer.entry.Signaling
+}
 
 // GetBindingsVersion implements mirror.State.
 func (m *peerMirror) GetBindingsVersion() int { return len(m.peer.bindings.usedSSRCs) }
@@ -87,7 +95,7 @@ func (m *peerMirror) AppendUplinks(uplinks []mirror.UplinkState) []mirror.Uplink
 		t := u.track
 		state := mirror.UplinkState{
 			Uplink:       mirror.Uplink{Stream: u.Stream(), Muted: t.source != u},
-			Progress:     mirror.Progress{NextIndex: u.GetRepairStart(), FrameNumbers: u.frameNumbers},
+			Progress:     mirror.Progress{NextIndex: u.getCheckpointIndex(), FrameNumbers: u.frameNumbers},
 			Measurements: mirror.Measurements{Clock: u.GetClockSnapshot(m.peer.router.now)},
 		}
 		if t.source == u {

@@ -133,6 +133,7 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 		return
 	}
 	d.repeatPreviousAudio(packet)
+	d.protectResentPacket(&packet)
 	if d.maySend(&source, &packet) {
 		d.peer.queueRTP(&d.Sender, packet)
 	}

@@ -188,7 +188,9 @@ func (s *moveSimulation) takeOver() (previous *simulatedReplica) {
 	next.table = cloneTable(previous.table)
 	next.table.Activation.Number = 1
 	for _, inheritable := range next.inheritable {
-		entry := &next.table.Transports[inheritable.Signaling[0]]
+		// A replica would not move a transport without Signaling, but the message that withdraws it may be lost.
+		index := slices.IndexFunc(previous.router.mirror.peers, func(m *peerMirror) bool { return m.ID() == inheritable.ID })
+		entry := &next.table.Transports[previous.router.mirror.peers[index].peer.entry.ID]
 		entry.Inherits, entry.FirstSSRC, entry.Vote = inheritable.ID, inheritable.FirstSSRC, 0
 	}
 	for _, p := range next.router.peers {

@@ -102,7 +102,8 @@ func (c *movingCall) addStandby() *testRoom {
 		standby.standbyMirror.mutex.Lock()
 		defer standby.standbyMirror.mutex.Unlock()
 		receiver := standby.standbyMirror.receiver
-		return receiver != nil && receiver.CountPins() == 2 && len(*c.inheritable.Load()) == len(standby.clients)
+		return receiver != nil && receiver.CountPins() == 2 && len(*c.inheritable.Load()) == len(standby.clients) &&
+			!slices.ContainsFunc(*c.inheritable.Load(), func(offered table.Inheritable) bool { return len(offered.Signaling) == 0 })
 	})
 	return standby
 }

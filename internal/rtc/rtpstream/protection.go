@@ -29,6 +29,16 @@ type protectedFrame struct {
 	isRequested bool
 }
 
+// minLongRoundTrip is the round-trip time from which a repair takes longer than a frame interval.
+const minLongRoundTrip = 50 * time.Millisecond
+
+// ProtectOnLongPath makes p, which belongs to a takeover's outage, be sent twice if its repair would take long.
+func (p *Packet) ProtectOnLongPath(roundTripTime time.Duration) {
+	if roundTripTime >= minLongRoundTrip && p.Protection == Unprotected {
+		p.Protection = ProtectedLate
+	}
+}
+
 // ProtectNextKeyframe protects the frame that starts at the next random access point. The first frame of a
 // segment, and the first after minRestartSilence, are always protected.
 func (s *Sender) ProtectNextKeyframe() { s.protected.isRequested = true }

@@ -8,7 +8,8 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// replacedLifetime is how long the second transport still carries copies of the audio after a move.
+// replacedLifetime is how long the second transport still receives after a move. It brings the audio of the publishers that
+// have not moved yet.
 const replacedLifetime = time.Second
 
 // CheckStandbyPath is the Effect that makes a transport keep a path to Node, instead of any earlier one. Without Candidates
@@ -20,11 +21,11 @@ type CheckStandbyPath struct {
 }
 
 // MoveTransport is the Effect that makes a transport continue at Node, unless it already does. Generation is that of the
-// last connection to Node.
+// last connection to Node. ReplacedID is the second transport, which only receives from now on.
 type MoveTransport struct {
-	TransportID, Generation uint64
-	Node                    protocol.Node
-	Candidates              []netip.AddrPort
+	TransportID, ReplacedID, Generation uint64
+	Node                                protocol.Node
+	Candidates                          []netip.AddrPort
 }
 
 // StandbyPathChanged is the Input that tells whether the node of the last CheckStandbyPath answers.
@@ -117,14 +118,16 @@ func (c *Client) handleMove(l *link, move protocol.TransportVersion) {
 
 // moveTransport leaves source without a transport. Its connection carries the session until the room has a new owner.
 func (c *Client) moveTransport(source, target *link) {
-	moved := source.transport
+	moved, replacedID := source.transport, target.transport.id
 	if c.ownerTransport == target.transport {
 		c.setOwnerTransport(moved)
 	}
-	c.mover = mover{replaced: append(c.mover.replaced, replacedTransport{id: target.transport.id, closeAt: c.uptime + replacedLifetime})}
+	c.mover = mover{replaced: append(c.mover.replaced, replacedTransport{id: replacedID, closeAt: c.uptime + replacedLifetime})}
 	source.transport, target.transport = &transport{negotiator: c.newNegotiator(), hasLeft: true}, moved
 	moved.awaitsMove, target.move.continuedID, target.activationReceivedAt, c.activeLink = true, 0, new(c.uptime), target
-	c.emit(MoveTransport{TransportID: moved.id, Generation: target.move.lastGeneration, Node: target.node, Candidates: target.move.candidates})
+	c.emit(MoveTransport{
+		TransportID: moved.id, ReplacedID: replacedID, Generation: target.move.lastGeneration, Node: target.node, Candidates: target.move.candidates,
+	})
 }
 
 // closeIfContinued takes a refused Welcome. Its sender may have continued the transport to the owner after the client had closed

@@ -83,6 +83,8 @@ type Conn struct {
 	path  path
 	// node is the one to which the transport sends.
 	node *Node
+	// movedAt is when it last changed to a standby.
+	movedAt time.Time
 	// standby is nil without SetStandby.
 	standby *standbyPath
 	session *transport.Session

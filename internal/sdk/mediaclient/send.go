@@ -212,6 +212,9 @@ func (c *Conn) serveRequests(now time.Time, feedback transport.Feedback) {
 	for ssrc, sequenceNumber := range feedback.LostPackets {
 		if s := c.senders[ssrc]; s != nil {
 			if packet, ok := s.Retransmit(now, sequenceNumber, &s.cache, &c.session.RetransmissionBudget); ok {
+				if s.Stream().IsVideo() && now.Sub(c.movedAt) < outageRepairPeriod {
+					packet.ProtectOnLongPath(c.session.RoundTripTime)
+				}
 				c.sendPacket(now, s, packet)
 			}
 		}

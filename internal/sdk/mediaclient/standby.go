@@ -15,6 +15,9 @@ import (
 // standbyCheckInterval is just below two consent intervals, so that a standby's check shares a wakeup with the server's.
 const standbyCheckInterval = 2*consentInterval - 100*time.Millisecond
 
+// outageRepairPeriod is how long after a move the requests are for the packets of its outage.
+const outageRepairPeriod = 500 * time.Millisecond
+
 // Node is a server that can continue a transport.
 type Node struct {
 	// Name is returned by GetSourceName. URL is only passed to the callbacks.
@@ -187,7 +190,7 @@ func (c *Conn) receiveStandbyDatagram(s *standbyPath, socket net.Conn, datagram 
 // promoteStandby makes the standby's socket the transport's. The caller holds the mutex.
 func (c *Conn) promoteStandby() {
 	s, p := c.standby, &c.path
-	c.standby = nil
+	c.standby, c.movedAt = nil, time.Now()
 	c.node = &s.node
 	c.config.Remote.Candidates, p.candidateIndex, p.dialAt = s.node.Candidates, s.candidateIndex, time.Time{}
 	c.session.ExpectAdvances(maps.Values(c.receivers))
