@@ -112,6 +112,12 @@ func (m *mover) findObstacle(sessions []*session, epoch int64) (reason string) {
 	return reason
 }
 
+// canMove returns Report.CanMove.
+func (m *mover) canMove(sessions []*session, epoch int64) bool {
+	hasLink := func(session *session) bool { return m.inheritances.findInheritance(session, epoch) != nil }
+	return len(m.inheritances) > 0 && slices.ContainsFunc(sessions, hasLink) && m.findObstacle(sessions, epoch) == ""
+}
+
 // awaitsConfirmations reports whether a planned claim should wait, because every client expects to move and one may not be able to yet.
 func (r *Replica) awaitsConfirmations() bool {
 	isExpected := false

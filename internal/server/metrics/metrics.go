@@ -20,6 +20,7 @@ import (
 // Metrics are the metrics of one incarnation.
 type Metrics struct {
 	roomFailures, suspicions              prometheus.Counter
+	movableRooms                          prometheus.Gauge
 	registry                              *prometheus.Registry
 	claims, transitions, storeErrors      *prometheus.CounterVec
 	messages                              *prometheus.CounterVec
@@ -43,6 +44,9 @@ func New(takeSnapshot func() Snapshot) *Metrics {
 		transitions:  newCounters("rsfu_transitions_total", "Session and room transitions, by their log message.", "kind", "reason"),
 		messages:     newCounters("rsfu_messages_total", "Messages and attribute changes that the rooms of this node accepted or rejected.", "kind", "result"),
 		storeErrors:  newCounters("rsfu_store_errors_total", "Store operations whose outcome is unknown.", "operation"),
+		movableRooms: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "rsfu_movable_rooms", Help: "Rooms whose transports this node, as their standby, could continue now.",
+		}),
 		storeDurations: factory.NewHistogramVec(prometheus.HistogramOpts{
 			Name: "rsfu_store_duration_seconds", Help: "Latency of store operations, failed ones included.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 12),
@@ -95,6 +99,15 @@ func (m *Metrics) CountClaim(reason store.ClaimReason) {
 func (m *Metrics) RecordAgentStep(duration time.Duration, queueLength int) {
 	m.agentStepDurations.Observe(duration.Seconds())
 	m.agentQueueLengths.Observe(float64(queueLength))
+}
+
+// RecordMovability takes the replica.Report.CanMove of one replica, before and after a change.
+func (m *Metrics) RecordMovability(couldMove, canMove bool) {
+	if canMove && !couldMove {
+		m.movableRooms.Inc()
+	} else if couldMove && !canMove {
+		m.movableRooms.Dec()
+	}
 }
 
 // CountSuspicion records that the node suspected another.

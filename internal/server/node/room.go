@@ -26,8 +26,9 @@ type roomDriver struct {
 	id    cluster.ReplicaID
 	media *forward.Room
 	inbox *mailbox.Mailbox[replica.Input]
-	// epoch is that of the replica's last report.
-	epoch int64
+	// epoch and canMove are those of the replica's last report.
+	epoch   int64
+	canMove bool
 	// storeStatus is the last one that the replica was given.
 	storeStatus replica.StoreStatus
 	// connections are those that the replica was given, and must be closed if it fails.
@@ -82,6 +83,7 @@ func (d *roomDriver) deliver(input replica.Input) {
 func (d *roomDriver) runReplica() (err error) {
 	defer func() {
 		d.media.Close()
+		d.node.metrics.RecordMovability(d.canMove, false)
 		if value := recover(); value != nil {
 			err = fmt.Errorf("panic: %v\n%s", value, debug.Stack())
 		}
@@ -187,7 +189,8 @@ func (d *roomDriver) prependStoreStatus(inputs []replica.Input) []replica.Input 
 func (d *roomDriver) executeEffects(effects replica.Effects) {
 	n := d.node
 	if effects.Report != nil {
-		d.epoch = effects.Report.Position.Epoch
+		n.metrics.RecordMovability(d.canMove, effects.Report.CanMove)
+		d.epoch, d.canMove = effects.Report.Position.Epoch, effects.Report.CanMove
 	}
 	for _, input := range cluster.ListReplicaInputs(d.id, effects) {
 		n.sendToAgent(input)
