@@ -164,7 +164,9 @@ func (d *downlink) retransmitPacket(sequenceNumber uint16, isSpeculative bool) {
 		return
 	}
 	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok && d.mayRepeat(packet.Index) {
-		p.countRetransmission()
+		if p.countRetransmission(); d.grant != nil {
+			d.recordRepair(sequenceNumber)
+		}
 		packet.IsSpeculative = isSpeculative
 		d.queueCachedPacket(packet)
 	} else if !ok && !isSpeculative && d.track.source.outage != nil {

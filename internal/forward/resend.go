@@ -13,7 +13,23 @@ const (
 	lossyHorizon = 500 * time.Millisecond
 	// lossDetectionTime covers the frame interval after which a receiver sees a gap, and its wait for reordering.
 	lossDetectionTime = 100 * time.Millisecond
+	// maxOpenRepairLag bounds the packets that one subscriber's requests add to an outage.
+	maxOpenRepairLag = 128
 )
+
+// openRepair is the lowest packet of a video whose retransmission a subscriber may lose, and request again until expiresAt.
+type openRepair struct {
+	index     uint64
+	expiresAt time.Time
+}
+
+// recordRepair notes that d has retransmitted the packet with sequenceNumber.
+func (d *downlink) recordRepair(sequenceNumber uint16) {
+	now, repair := d.peer.router.now, &d.track.source.openRepair
+	if index, found := d.FindSourceIndex(sequenceNumber); found && (index <= repair.index || !now.Before(repair.expiresAt)) {
+		*repair = openRepair{index, now.Add(min(d.peer.session.RoundTripTime+lossDetectionTime, lossyHorizon))}
+	}
+}
 
 // getCheckpointIndex returns the first packet of u that the standby is to request at a takeover. That includes the video
 // whose repair a subscriber may not have finished, unless the publisher is a browser, which has forgotten it.
@@ -21,6 +37,9 @@ func (u *uplink) getCheckpointIndex() uint64 {
 	index := u.GetRepairStart()
 	if !u.Stream().IsVideo() || !u.peer.session.RepeatsDatagrams || u.track.source != u {
 		return index
+	}
+	if u.peer.router.now.Before(u.openRepair.expiresAt) && u.openRepair.index+maxOpenRepairLag >= index {
+		index = min(index, u.openRepair.index)
 	}
 	var repairTime time.Duration
 	for _, d := range u.track.downlinks {

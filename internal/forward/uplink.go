@@ -42,6 +42,7 @@ type uplink struct {
 	// outage is nil unless the uplink is inherited. isResending lasts until its packets have arrived.
 	outage      *outage
 	isResending bool
+	openRepair  openRepair
 }
 
 func (p *peer) reconcileUplinks(entries []table.Uplink) {
