@@ -39,8 +39,25 @@ func (a *Agent) recordLateness(input NodeLate) {
 	if len(rooms) > 0 {
 		slices.Sort(rooms)
 		a.emit(HedgeAudio{Rooms: rooms, Silence: input.Silence})
+		if input.IsEarlySilence {
+			a.moveRoomsEarly(rooms)
+		}
 		if input.IsMediaSilent {
 			a.takeovers.startCutOffWatch(a.directory.getOwner(rooms[0]).Owner)
+		}
+	}
+}
+
+// moveRoomsEarly activates those of the standbys names whose move costs no keyframe and no packet. Their owner may only be
+// late, so that needs the budget, and a cluster in which no node stalls.
+func (a *Agent) moveRoomsEarly(names []string) {
+	if a.directory.stallingCount > 0 || a.stalls.hasRecentStall(a.now) || !a.mayMoveTransports() {
+		return
+	}
+	for _, name := range names {
+		local, hasUsualTimeout := a.replicas[name], a.takeovers.getSilenceTimeout(a.directory.getOwner(name)) == health.SilenceTimeout
+		if local.report.CanMove && !local.report.HasSingleLinkClient && hasUsualTimeout && a.takeovers.tryOptionalClaim(name) {
+			a.activateStandby(local, store.ClaimEvacuation)
 		}
 	}
 }

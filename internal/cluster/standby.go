@@ -117,13 +117,16 @@ func (a *Agent) maySplitRoom(local *localReplica) bool {
 	return a.degraded && local.report.HasSingleLinkClient
 }
 
+// mayMoveTransports reports whether a standby that activates now can expect to forward and to claim.
+func (a *Agent) mayMoveTransports() bool { return !a.degraded && a.permit.IsValid(a.now) }
+
 // activateStandby makes the publishers send here, which needs neither the store nor SDP. The claim follows.
 // A wrong activation costs a move between two negotiated links, and nothing else.
 func (a *Agent) activateStandby(local *localReplica, reason store.ClaimReason) {
 	if local.canActivate() {
 		local.claimReason, local.hasForwarded, a.pendingReplicas[local.id.Room] = reason, true, local
 		a.emit(SendToRoom{Room: local.id.Room, Input: replica.Activate{
-			Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}, MayYield: a.degraded || !a.permit.IsValid(a.now),
+			Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}, MayYield: !a.mayMoveTransports(),
 		}})
 	}
 }

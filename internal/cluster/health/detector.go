@@ -82,6 +82,9 @@ type Event struct {
 // Detector monitors the nodes that exchange heartbeats with one incarnation. Its times are on a
 // monotonic clock that keeps running while the process is paused.
 type Detector struct {
+	// ReportsEarlySilence enables Lateness.IsEarlySilence.
+	ReportsEarlySilence bool
+
 	self      NodeID
 	now       time.Duration
 	peers     []*peer

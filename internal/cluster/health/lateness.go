@@ -6,6 +6,8 @@ const (
 	// LateTimeout is how long no new heartbeat of a node may be known before its standbys hedge its audio. Silence grows
 	// in steps of about Interval, so this is the second step without a heartbeat.
 	LateTimeout = Interval * 7 / 4
+	// EarlySilenceTimeout replaces SilenceTimeout where a move costs no keyframe. A busy host delays heartbeats by over 100 ms.
+	EarlySilenceTimeout = 120 * time.Millisecond
 	// lateReportInterval is the time between two reports of a node that stays late. It is below hedge.WindowDuration.
 	lateReportInterval = 200 * time.Millisecond
 	// While more than maxLateShare of the monitored nodes are late, the cause is this node or the network between the nodes.
@@ -21,6 +23,8 @@ type Lateness struct {
 	Silence time.Duration
 	// IsMediaSilent is that of the node's last heartbeat.
 	IsMediaSilent bool
+	// IsEarlySilence marks the one extra report of a node that has been silent for EarlySilenceTimeout while no other was late.
+	IsEarlySilence bool
 }
 
 // lateness is the state of one peer.
@@ -28,9 +32,9 @@ type lateness struct {
 	// silence counts even while no third node is heard, unlike peer.silence.
 	silence time.Duration
 	// isMediaSilent is that of the node's last heartbeat, and isRefusing tells that its port was closed in the last Step.
-	isMediaSilent, isRefusing bool
-	isReported                bool
-	nextReportAt              time.Duration
+	isMediaSilent, isRefusing  bool
+	isReported, isEarlySilence bool
+	nextReportAt               time.Duration
 }
 
 func (l *lateness) recordStep(countedStep time.Duration, hasProgressed, isRefusing bool) {
@@ -43,7 +47,8 @@ func (l *lateness) isLate() bool { return l.silence >= LateTimeout || l.isMediaS
 
 // PollLateness returns the changes since its last call, and repeats a lateness while the node is monitored. The driver calls it after each Step.
 func (d *Detector) PollLateness() (changes []Lateness) {
-	isCommon := d.isLatenessCommon()
+	monitoredCount, lateCount := d.countLatePeers()
+	isCommon := lateCount > 1 && float64(lateCount) > maxLateShare*float64(monitoredCount)
 	for _, p := range d.peers {
 		switch l := &p.lateness; {
 		case l.isReported && l.silence == 0 && !l.isLate():
@@ -53,12 +58,16 @@ func (d *Detector) PollLateness() (changes []Lateness) {
 			l.isReported, l.nextReportAt = true, d.now+lateReportInterval
 			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: max(l.silence, LateTimeout), IsMediaSilent: l.isMediaSilent})
 		}
+		wasSilent := p.lateness.isEarlySilence
+		p.lateness.isEarlySilence = p.silence+Interval/2 >= EarlySilenceTimeout
+		if d.ReportsEarlySilence && p.lateness.isEarlySilence && !wasSilent && lateCount == 1 && d.now < p.monitorUntil && !p.isSuspected {
+			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: p.lateness.silence, IsEarlySilence: true})
+		}
 	}
 	return changes
 }
 
-func (d *Detector) isLatenessCommon() bool {
-	monitoredCount, lateCount := 0, 0
+func (d *Detector) countLatePeers() (monitoredCount, lateCount int) {
 	for _, p := range d.peers {
 		if d.now < p.monitorUntil {
 			if monitoredCount++; p.lateness.isLate() {
@@ -66,5 +75,5 @@ func (d *Detector) isLatenessCommon() bool {
 			}
 		}
 	}
-	return lateCount > 1 && float64(lateCount) > maxLateShare*float64(monitoredCount)
+	return monitoredCount, lateCount
 }

@@ -84,3 +84,23 @@ func TestOnlyABusyMediaPortIsSilent(t *testing.T) {
 		require.Equal(t, expectedCount, silentCount, "%d datagrams per interval", countPerInterval)
 	}
 }
+
+func TestEarlySilenceIsReportedOnceAndOnlyForASingleNode(t *testing.T) {
+	countReports := func(n *network, intervalCount int) (count int) {
+		for _, change := range n.pollLateness(intervalCount) {
+			if change.IsEarlySilence {
+				count++
+			}
+		}
+		return count
+	}
+	n := startNetwork(4)
+	n.nodes["a"].ReportsEarlySilence, n.nodes["b"].isPaused = true, true
+	require.Zero(t, countReports(n, 5))
+	require.Equal(t, 1, countReports(n, 2))
+	require.Zero(t, countReports(n, 20))
+
+	n = startNetwork(4)
+	n.nodes["a"].ReportsEarlySilence, n.nodes["b"].isPaused, n.nodes["c"].isPaused = true, true, true
+	require.Zero(t, countReports(n, 20))
+}

@@ -45,6 +45,7 @@ func (m *monitor) runInterval() {
 	for _, event := range m.detector.Step(now, m.received) {
 		m.reportEvent(event)
 	}
+	m.detector.ReportsEarlySilence = n.world.moving.includesNode(n)
 	for _, lateness := range m.detector.PollLateness() {
 		n.sendToAgent(cluster.NodeLate(lateness))
 	}

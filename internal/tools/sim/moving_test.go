@@ -16,6 +16,7 @@ func TestSeedsKeepPromisesWithTheMovingTransport(t *testing.T) {
 	}
 	runSeeds(t, sim.RunWithMovingTransport, *seedCount/6, []string{
 		"transports moved", "second links used", "transport moved", "transport moved by its media", "vote checked", "transport forfeited", "new SSRC requested",
-		"claim: crash", "claim: suspected", "claim: handover", "claim: reclaim", "packet checked during a move", "rollback",
+		"claim: crash", "claim: suspected", "claim: handover", "claim: reclaim", "claim: evacuation",
+		"packet checked during a move", "rollback",
 	})
 }
