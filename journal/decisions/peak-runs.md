@@ -124,3 +124,10 @@ The nodes wait for their links, not for CPU time: the steady load is 60 to 75% o
 **Question.** Run 4's metrics show two things that no local run has. A healthy node pauses nearly all of its 1,700 videos for a loss of a few seconds. And under loss, the packets that it *receives* rise by a third.
 What are those packets, do c543c8a and b0db9171 differ on one set of hosts, and does a lower camera bitrate avoid the pauses? Each of these concerns one node and its link, so 12 nodes and 27 machines are enough.
 The runs are shortened: joins over 20 s, a crash at 12 s, a pause at 27 s, and the zone from 42 to 57 s.
+
+[The camera reduction](camera-reduction.md) has their results.
+
+## Run 5: cameras are reduced before they are paused
+
+**Question.** On 12 nodes, a lost zone is now restored in 1.5 s. Does that hold on 60, with seven faults before it and the usual fifth of starved hosts, and do the rooms return within 10 s?
+The cameras now follow their node's limit, as a browser's do.
