@@ -203,6 +203,7 @@ func (u *uplink) receiveCopy(packet rtpstream.Packet) {
 			}
 		}
 	}
+	u.peer.refuseCopiesIfScarce()
 	u.cachePacket(packet, hedge.MaxReplayAge)
 	u.scheduleFeedback()
 }

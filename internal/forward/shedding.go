@@ -3,6 +3,8 @@ package forward
 import (
 	"time"
 
+	"github.com/pion/rtcp"
+
 	"github.com/wovenleaf/rsfu/internal/rtc/overload"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
@@ -40,6 +42,8 @@ type peerShedding struct {
 	// sentCount is the number of RTP packets since the last maintenance.
 	sentCount int
 	repairs   overload.RepairRation
+	// refusedCopiesAt is the time of the last copy refusal.
+	refusedCopiesAt time.Time
 }
 
 func (s *shedding) needsDemand() bool { return s.directive.NeedsDemand || s.backlog.IsLate() }
@@ -73,6 +77,16 @@ func (p *peer) countRetransmission() {
 	p.engine.incrementCounter(retransmissions)
 }
 
+// refuseCopiesIfScarce follows a copy of p's audio. Copies are a tenth of the packets on a node's link.
+func (p *peer) refuseCopiesIfScarce() {
+	r := p.router
+	if r.shedding.directive.RefusesCopies && p.session.UsesPacketIDs && !r.isActivated() && !r.hedgeWindow.IsOpen(r.now) &&
+		r.now.Sub(p.shedding.refusedCopiesAt) >= p.session.RoundTripTime+maintenanceInterval {
+		p.shedding.refusedCopiesAt = r.now
+		p.queueRTCP([]rtcp.Packet{p.session.BuildCopyRefusal()})
+	}
+}
+
 func (s *shedding) addSubscriber(demand overload.Demand, allocation overload.Traffic) {
 	s.report.Demand, s.report.Allocation = s.report.Demand.Add(demand), s.report.Allocation.Add(allocation)
 }
@@ -97,12 +111,7 @@ func (r *router) finishReport() {
 
 func (r *router) sendReport() {
 	s := &r.shedding
-	// No later report would correct that of a room without transports.
-	if len(r.peers) > 0 {
-		s.report.IsLate, s.report.Backlog = s.backlog.IsLate(), s.backlog.GetBacklog()
-	} else {
-		s.report = overload.RoomReport{}
-	}
+	s.report.IsLate, s.report.Backlog = s.backlog.IsLate(), s.backlog.GetBacklog()
 	r.engine.overload.reportRoom(r.now, s.roomID, s.report)
 	s.report.Feedback = overload.Feedback{}
 }

@@ -213,17 +213,6 @@ func TestOverflowingLinkGetsNoRepairOfVideo(t *testing.T) {
 	}
 }
 
-func TestClosedRoomsLastLateBatchDoesNotKeepTheNodeOverloaded(t *testing.T) {
-	room := newOverloadedRoom(t, 4, 2)
-	room.runWithDelay(2*time.Second, 500*time.Millisecond)
-	require.Equal(t, overload.CPU, room.engine.GetOverload().Cause)
-	room.router.applyTable(table.Table{})
-	room.usage.packetsOut.Add(100)
-	room.router.runMaintenance()
-	room.engine.updateOverload(room.now.Add(overload.UpdateInterval))
-	require.Equal(t, overload.None, room.engine.GetOverload().Cause)
-}
-
 func TestOverloadedNodeLimitsACameraBeforeItPausesAny(t *testing.T) {
 	room := newOverloadedRoom(t, 3, 0)
 	publisher := room.router.peers[peerKey{transportID: 1}]
@@ -238,4 +227,25 @@ func TestOverloadedNodeLimitsACameraBeforeItPausesAny(t *testing.T) {
 	room.runWithDelay(5*time.Second, 0)
 	require.InDelta(t, configuredBitrate, getAnnouncedBitrate(), 0)
 	require.Zero(t, room.engine.Stats().VideoPauses)
+}
+
+func TestScarceStandbyRefusesCopiesUnlessItHedges(t *testing.T) {
+	for _, isHedging := range []bool{false, true} {
+		room := newStandbyRoom(t)
+		speaker := room.router.peers[peerKey{transportID: speakerIndex}]
+		if room.router.shedding.directive.RefusesCopies = true; isHedging {
+			room.router.hedgeAudio(50 * time.Millisecond)
+		}
+		speaker.refuseCopiesIfScarce()
+		speaker.refuseCopiesIfScarce()
+		speaker.sendQueue(room.worker)
+		room.worker.flushDatagrams()
+		refusalCount := 0
+		room.readDatagrams(room.participants[speakerIndex], func(data []byte) {
+			if feedback, _ := room.participants[speakerIndex].session.ReceiveRTCP(room.now, data, new(transport.Plaintext)); feedback.RefusesCopies {
+				refusalCount++
+			}
+		})
+		require.Equal(t, map[bool]int{false: 1, true: 0}[isHedging], refusalCount)
+	}
 }

@@ -131,3 +131,20 @@ The runs are shortened: joins over 20 s, a crash at 12 s, a pause at 27 s, and t
 
 **Question.** On 12 nodes, a lost zone is now restored in 1.5 s. Does that hold on 60, with seven faults before it and the usual fifth of starved hosts, and do the rooms return within 10 s?
 The cameras now follow their node's limit, as a browser's do.
+
+One run of 1d3fc206 with a trace, 114 core-hours. **It does not hold on these hosts,** which were the slowest so far: 19 of the nodes' machines and 28 of the clients' were starved, and even the others' interfaces dropped packets from 140,000 a second on.
+The restore times are those of the 26,430 people on machines that were not starved, in seconds.
+
+| Phase | Limit | Measured | Why the last were last |
+| --- | --- | --- | --- |
+| One join: p50; p99 | 0.2 to 1.0 | 0.77; 5.5. 26 people never joined | Their rooms were pinned to starved nodes |
+| Two crashes: p50; p99 | 0.15; 0.37 | 0.28; 54 and 0.23; 1.7 | Their standby's host withheld half of its CPU time, and shed video throughout |
+| Three pauses | 0.38; 0.60 | 0.47 to 0.90; 4.3 to 14 | The same. Two of the owners were noisy, so they had used up the budget for hedged audio and got the longer wait |
+| A zone is lost | More than the links carry | 0.66; 35 | Survivors needed about 215,000 packets a second with reduced cameras, and their links carried 175,000 to 210,000. 10% of the audio was lost |
+
+The nodes' machines computed for 27% of the time, spent 30% in the kernel, were idle for 29% and lost 14%. Untouched rooms lost 1.5% of their packets and moved 5 times, against 14% and 1,047 in run 4.
+No claim was a `reclaim`. The traces showed three defects:
+
+1. **The fix for woken nodes was wrong.** It cleared the report of a room without transports, but a stopped replica keeps its transports. A report now expires after 1 s on a node with spare time.
+2. **Copies of audio took 15,000 packets a second** of each survivor's link once the new standbys were linked, although a node that sheds does not hedge. It now refuses them.
+3. **A noisy owner's false alarms left no budget** for its failure: the audio gap was 548 ms at p50. A silence of 120 ms now has a reserve.

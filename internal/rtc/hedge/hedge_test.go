@@ -124,3 +124,13 @@ func TestReceiverAsksOnlyForTheOfferedCopiesThatTheMergerLacks(t *testing.T) {
 	require.False(t, receiver.IsRepairing())
 	require.True(t, merger.MergePacket(rtpstream.NewPacketID(102), &rtp.Header{}, false))
 }
+
+func TestShortStallsLeaveTheWindowABudgetForAFailure(t *testing.T) {
+	var window hedge.Window
+	now := time.Unix(0, 0)
+	for window.Open(now, 40*time.Millisecond); window.IsOpen(now); window.Open(now, 40*time.Millisecond) {
+		now = now.Add(hedge.WindowDuration)
+	}
+	window.Open(now, 140*time.Millisecond)
+	require.True(t, window.IsOpen(now))
+}

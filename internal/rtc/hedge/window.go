@@ -27,6 +27,9 @@ const (
 	// a room's audio, however many nodes have them.
 	costFactor = 20
 	maxBurst   = 2 * time.Second
+	// A silence of minFailureSilence may use a further reservedBurst, so that the short stalls of a noisy host leave enough for its failure.
+	minFailureSilence = 120 * time.Millisecond
+	reservedBurst     = time.Second
 
 	// minQuietPeriod is the time without a Window after which the next one is isolated.
 	minQuietPeriod = 30 * time.Second
@@ -62,7 +65,11 @@ func (w *Window) Open(now time.Time, silence time.Duration) (replayAge time.Dura
 		duration = replayAge + WindowDuration
 	}
 	debt := max(w.budgetFullAt.Sub(now), 0) + costFactor*duration
-	if debt > costFactor*maxBurst {
+	burst := maxBurst
+	if silence >= minFailureSilence {
+		burst += reservedBurst
+	}
+	if debt > costFactor*burst {
 		return 0
 	}
 	w.closesAt, w.budgetFullAt = closesAt, now.Add(debt)

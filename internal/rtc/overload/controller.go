@@ -9,8 +9,11 @@ import (
 const (
 	// UpdateInterval is the time between two calls of Controller.Update, and between two reports of a busy room.
 	UpdateInterval = 100 * time.Millisecond
-	// reportLifetime exceeds the duration of a late batch.
-	reportLifetime = 10 * time.Second
+	// reportLifetime exceeds the duration of a late batch. With minIdleShare of spare time no room waits for a batch, so one that
+	// has not reported for idleReportLifetime has no input, as after a stall that has cost the node its rooms.
+	reportLifetime     = 10 * time.Second
+	idleReportLifetime = time.Second
+	minIdleShare       = 0.5
 	// coincidenceTime covers a window of feedback, an update and a room's next report.
 	coincidenceTime = minLossWindow + 2*UpdateInterval
 	// packetOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
@@ -126,6 +129,7 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	c.directive = Directive{
 		Limit:                limit,
 		VideoReduction:       c.reduction.getReduction(),
+		RefusesCopies:        c.reduction.isInsufficient,
 		NeedsDemand:          limit.IsActive || load.lateShare >= minLateShare || isLossShared || mayReduceForLink,
 		ReducedAt:            c.cpu.reducedAt,
 		DropsExpiredPackets:  c.cpu.isWithoutVideo(),
@@ -139,8 +143,12 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 
 func (c *Controller) collectDemands(now time.Time) (allocation Traffic) {
 	c.rooms = c.rooms[:0]
+	lifetime := reportLifetime
+	if c.cpu.spareShare >= minIdleShare {
+		lifetime = idleReportLifetime
+	}
 	for roomID, report := range c.reports {
-		if now.Sub(report.reportedAt) >= reportLifetime {
+		if now.Sub(report.reportedAt) >= lifetime {
 			delete(c.reports, roomID)
 		} else if report.Demand.SubscriberCount > 0 {
 			c.rooms, allocation = append(c.rooms, report.Demand), allocation.Add(report.Allocation)

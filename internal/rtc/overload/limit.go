@@ -35,6 +35,8 @@ type Directive struct {
 	Limit
 	// VideoReduction is the fraction of its bitrate that each camera gives up. It pauses nothing.
 	VideoReduction float64
+	// RefusesCopies asks publishers to send this node no copies of their audio, which it receives as a standby.
+	RefusesCopies bool
 	// NeedsDemand asks the rooms to measure RoomReport.Demand and RoomReport.Allocation.
 	NeedsDemand bool
 	// ReducedAt is the time of the last reduction for a lack of CPU time.

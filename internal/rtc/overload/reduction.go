@@ -26,6 +26,8 @@ type reductionGovernor struct {
 	step int
 	// The step last rose at reducedAt and fell at restoredAt. It may fall again at restoresAt.
 	reducedAt, restoredAt, restoresAt time.Time
+	// isInsufficient lasts from evidence that the last step has not ended until the step falls.
+	isInsufficient bool
 }
 
 // pressure is the evidence of an overload in one update.
@@ -51,10 +53,11 @@ func predictTakeoverPressure(sentRate, hedgedRate float64) pressure {
 func (g *reductionGovernor) update(now time.Time, evidence pressure) {
 	if evidence == noPressure {
 		if g.step > 0 && !now.Before(g.restoresAt) {
-			g.step, g.restoredAt, g.restoresAt = g.step-1, now, now.Add(restorationInterval)
+			g.step, g.restoredAt, g.restoresAt, g.isInsufficient = g.step-1, now, now.Add(restorationInterval), false
 		}
 		return
 	}
+	g.isInsufficient = g.isInsufficient || g.isExhausted(now)
 	step := g.step
 	switch {
 	case evidence >= heavyPressure:

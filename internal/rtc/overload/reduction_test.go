@@ -89,3 +89,36 @@ func TestCameraLimitRefersToTheBitrateBeforeTheReduction(t *testing.T) {
 	require.True(t, math.IsInf(updateAfter(rampUpTime, 150e3, 0), 1))
 	require.InDelta(t, minCameraBitrate, updateAfter(time.Second, 150e3, 0.6), 0)
 }
+
+func TestLateReportOfARoomWithoutInputDoesNotKeepAnIdleNodeOverloaded(t *testing.T) {
+	var controller Controller
+	var sample NodeSample
+	now := startTime
+	controller.Update(now, sample)
+	traffic := Traffic{Video: 1e6}
+	controller.ReportRoom(now, 1, RoomReport{
+		Demand: Demand{traffic, 1, 0}, Allocation: traffic, PacketRate: 100, IsLate: true, Backlog: Backlog{StartedAt: now, Delay: time.Second},
+	})
+	runFor := func(duration time.Duration) Cause {
+		for range duration / UpdateInterval {
+			now, sample.SpareTime = now.Add(UpdateInterval), sample.SpareTime+UpdateInterval
+			controller.Update(now, sample)
+		}
+		return controller.GetStatus().Cause
+	}
+	require.Equal(t, CPU, runFor(UpdateInterval))
+	require.Equal(t, None, runFor(time.Second))
+}
+
+func TestCopiesAreRefusedOnlyIfTheReductionIsInsufficient(t *testing.T) {
+	t.Parallel()
+	for capacityShare, isRefused := range map[float64]bool{0.9: false, 0.5: true} {
+		node, fullOutput := startSchool()
+		node.followsReduction, node.linkCapacity.packets, node.maxQueueDelay = true, capacityShare*fullOutput.packets, 10*time.Millisecond
+		node.runFor(2 * time.Second)
+		require.Equal(t, isRefused, node.directive.RefusesCopies)
+		node.linkCapacity.packets = math.Inf(1)
+		node.runFor(8 * time.Second)
+		require.False(t, node.directive.RefusesCopies)
+	}
+}

@@ -39,6 +39,8 @@ type Feedback struct {
 	Activation table.Activation
 	// Silence is how long the client has received no audio from the active replica, or 0.
 	Silence time.Duration
+	// RefusesCopies tells that the server has no capacity for copies of audio.
+	RefusesCopies bool
 	// TransportFeedback is the last transport-wide feedback message, or nil. It refers to the Plaintext's buffer.
 	TransportFeedback []byte
 	nacks             []*rtcp.TransportLayerNack
@@ -114,6 +116,7 @@ func (s *Session) parseMessage(now time.Time, header rtcp.Header, data []byte, f
 		feedback.Activation = activation
 	case header.Type == rtcp.TypeApplicationDefined:
 		feedback.Silence = max(feedback.Silence, parseSilenceReport(header, data))
+		feedback.RefusesCopies = feedback.RefusesCopies || isCopyRefusal(header, data)
 	case packet != nil && packet.Unmarshal(data) != nil:
 		return ErrMalformed
 	default:

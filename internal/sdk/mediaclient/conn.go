@@ -107,6 +107,8 @@ type Conn struct {
 	sendMeter        congestion.RateMeter
 	// announcedLimit is the bitrate that the server last allowed, or 0.
 	announcedLimit float64
+	// copiesRefusedAt is when the server last refused copies of audio.
+	copiesRefusedAt time.Time
 	// activation is the highest that the server has announced.
 	activation table.Activation
 }

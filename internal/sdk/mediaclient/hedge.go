@@ -10,10 +10,13 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
+// copyRefusalDuration is how long a server gets no copies after it has refused them.
+const copyRefusalDuration = 2 * time.Second
+
 // WriteIdentifiedRTP is WriteRTP for a packet with an identity, and reports whether that was sent too. It is omitted unless the
-// server has advertised packet ids, and it fits the datagram. A copy is then not sent at all.
+// server has advertised packet ids, and it fits the datagram. A copy is then not sent at all, nor after a refusal.
 func (c *Conn) WriteIdentifiedRTP(trackID string, packet *rtp.Packet, id rtpstream.PacketID) (isIdentified bool, err error) {
-	if isIdentified = id.IsValid() && len(packet.Payload) <= transport.MaxIdentifiedPayloadBytes && c.usesPacketIDs(); isIdentified {
+	if isIdentified = id.IsValid() && len(packet.Payload) <= transport.MaxIdentifiedPayloadBytes && c.acceptsPacketID(id); isIdentified {
 		err = c.writeRTP(trackID, packet, id)
 		return err == nil, err
 	}
@@ -23,11 +26,11 @@ func (c *Conn) WriteIdentifiedRTP(trackID string, packet *rtp.Packet, id rtpstre
 	return false, c.WriteRTP(trackID, packet)
 }
 
-// usesPacketIDs does not become false again.
-func (c *Conn) usesPacketIDs() bool {
+// acceptsPacketID does not become false again for an original.
+func (c *Conn) acceptsPacketID(id rtpstream.PacketID) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.session.UsesPacketIDs
+	return c.session.UsesPacketIDs && (!id.IsCopy() || time.Since(c.copiesRefusedAt) >= copyRefusalDuration)
 }
 
 // CancelRepairs is rtpstream.Receiver.CancelRepairs for the stream with ssrc, if its newest packet has sequenceNumber.
