@@ -31,7 +31,7 @@ type movingParticipant struct {
 	movableURL string
 }
 
-func (c *testCluster) joinMovingParticipant(identity string, configure ...func(*client.Config)) *movingParticipant {
+func (c *testCluster) joinMovingParticipant(identity string, configure ...func(*participant)) *movingParticipant {
 	p := &movingParticipant{participant: c.newParticipant(identity), numbers: map[string][]uint32{}}
 	p.config.OnPacket = func(packet client.Packet) {
 		p.countPacket(packet)
@@ -51,7 +51,7 @@ func (c *testCluster) joinMovingParticipant(identity string, configure ...func(*
 		}
 	}
 	for _, apply := range configure {
-		apply(&p.config)
+		apply(p.participant)
 	}
 	var err error
 	p.Session, err = client.Join(newContext(c.t), p.config)
@@ -108,9 +108,9 @@ type movingPair struct {
 	tutor, student *movingParticipant
 }
 
-func startMovingPair(t *testing.T) movingPair {
+func startMovingPair(t *testing.T, configureStudent ...func(*participant)) movingPair {
 	c := startCluster(t, "--moving-transport")
-	return movingPair{c, c.joinMovingParticipant("tutor"), c.joinMovingParticipant("student")}
+	return movingPair{c, c.joinMovingParticipant("tutor"), c.joinMovingParticipant("student", configureStudent...)}
 }
 
 func (l movingPair) findNode(matches func(*localcluster.Node) bool) *localcluster.Node {
@@ -185,10 +185,32 @@ func TestTransportsMoveToTheSuccessorOfADeadStandby(t *testing.T) {
 	l.requireUnnoticedMove((*localcluster.Node).Kill)
 }
 
+func TestTransportMovesOverTCP(t *testing.T) {
+	l := startMovingPair(t, func(p *participant) {
+		p.Link.Detach(true)
+		p.Link.Attach()
+	})
+	l.requireUnnoticedMove((*localcluster.Node).Kill)
+}
+
+func TestTransportMovesWhileItsClientSwitchesNetworks(t *testing.T) {
+	l := startMovingPair(t)
+	l.waitForStandby()
+	l.student.Link.Detach(false)
+	l.Nodes[0].Kill()
+	l.tutor.waitForMove(l.Nodes[0])
+	l.student.Link.Attach()
+	l.student.NotifyNetworkChange()
+	l.student.waitForMove(l.Nodes[0])
+	l.student.waitForMediaFrom(l.tutor.participant)
+	l.tutor.waitForMediaFrom(l.student.participant)
+	require.EqualValues(t, 1, l.student.moveCount.Load())
+}
+
 func TestOneClientWithoutTheCapabilityMakesItsRoomUseSecondLinks(t *testing.T) {
 	c := startCluster(t, "--moving-transport")
 	tutor := c.joinMovingParticipant("tutor")
-	student := c.joinMovingParticipant("student", func(config *client.Config) { config.NoMovingTransport = true })
+	student := c.joinMovingParticipant("student", func(p *participant) { p.config.NoMovingTransport = true })
 	student.waitForMediaFrom(tutor.participant)
 	tutor.waitForMediaFrom(student.participant)
 	require.NoError(t, c.Nodes[0].Terminate(newContext(t)))

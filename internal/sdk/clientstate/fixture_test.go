@@ -35,6 +35,8 @@ type fixture struct {
 	now     time.Time
 	client  *clientstate.Client
 	effects []clientstate.Effect
+	// capabilities are those of every Welcome.
+	capabilities []string
 }
 
 // newFixture returns a client that has joined at ownerURL, at sequence 1, with a connected transport.
@@ -42,10 +44,10 @@ func newFixture(t *testing.T) *fixture {
 	return newFixtureWithSeeds(t, []string{ownerURL})
 }
 
-func newFixtureWithSeeds(t *testing.T, urls []string) *fixture {
-	f := &fixture{t: t, now: time.Unix(1_800_000_000, 0), client: clientstate.New(clientstate.Config{
+func newFixtureWithSeeds(t *testing.T, urls []string, capabilities ...string) *fixture {
+	f := &fixture{t: t, capabilities: capabilities, now: time.Unix(1_800_000_000, 0), client: clientstate.New(clientstate.Config{
 		URLs: urls, Join: protocol.Join{Tracks: []protocol.Track{microphone}},
-		Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(1, 1)),
+		Fingerprint: fingerprint, Random: rand.New(rand.NewPCG(1, 1)), MovesTransport: slices.Contains(capabilities, protocol.CapabilityMovingTransport),
 	})}
 	f.stepClient()
 	hello := f.completeDial(f.listDialedURLs()[0])
@@ -99,6 +101,7 @@ func (f *fixture) receiveFromOwner(message protocol.ServerMessage) {
 // receiveWelcome accepts the Hello of generation with a new transport.
 func (f *fixture) receiveWelcome(generation uint64, epoch int64, welcome protocol.Welcome) {
 	welcome.Room, welcome.Identity, welcome.Sequence, welcome.TransportID = "algebra", "alice", max(welcome.Sequence, 1), generation
+	welcome.Capabilities = append(welcome.Capabilities, f.capabilities...)
 	f.stepClient(buildReceived(generation, epoch, protocol.ServerMessage{Welcome: &welcome}))
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/indexgrant"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -142,7 +143,7 @@ func (c *Client) closeIfContinued(message protocol.ServerMessage) {
 
 // tryVote grants at most one of the two numbers of each grant, so that only one replica ever gets the remaining indexes.
 func (t *transport) tryVote(number uint32) (isGranted bool) {
-	if isGranted = number == t.lastVote || number>>1 > t.lastVote>>1; isGranted {
+	if isGranted = indexgrant.AcceptsBallot(t.lastVote, number); isGranted {
 		t.lastVote = number
 	}
 	return isGranted

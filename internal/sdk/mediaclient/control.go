@@ -41,7 +41,6 @@ func (c *Conn) runControlLoop(ctx context.Context) {
 	for reported := (controlEffects{state: Connecting}); ; {
 		c.dialIfDue(ctx)
 		c.searchIfDue(ctx)
-		c.dialStandbyIfDue(ctx)
 		effects := c.runTimers(ctx)
 		if ctx.Err() != nil {
 			return
@@ -106,7 +105,7 @@ func (c *Conn) runTimers(ctx context.Context) controlEffects {
 		c.state = Failed
 	}
 	effects.timeout = min(c.detectSilence(ctx, now), c.path.checkAt.Sub(now), c.computeDialTime().Sub(now))
-	if effects.timeout, effects.node = min(effects.timeout, c.checkStandbyIfDue(now)), c.node; c.standby != nil {
+	if effects.timeout, effects.node = min(effects.timeout, c.checkStandbyIfDue(ctx, now)), c.node; c.standby != nil {
 		effects.standby = standbyStatus{c.standby, c.standby.isAnswered}
 	}
 	if !c.feedbackAt.IsZero() {

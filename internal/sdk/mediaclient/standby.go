@@ -25,7 +25,7 @@ type Node struct {
 	Candidates []netip.AddrPort
 }
 
-// standbyPath is a UDP socket to the standby, which learns the client's address from its checks. Conn.mutex guards it.
+// standbyPath is a socket to the standby, with the same protocol as the transport's. That node learns the client's address from its checks. Conn.mutex guards it.
 type standbyPath struct {
 	node Node
 	// socket is nil until a dial succeeds, and after the path has been promoted. dialAt is when it is replaced.
@@ -80,42 +80,44 @@ func (c *Conn) MoveToNode(node Node) {
 // GetSourceName returns the name of the node that has sent the current packet. It may be called only in OnPacket.
 func (c *Conn) GetSourceName() string { return c.reader.source.Name }
 
-// dialStandbyIfDue replaces an unanswered socket. The caller does not hold the mutex.
-func (c *Conn) dialStandbyIfDue(ctx context.Context) {
-	c.mutex.Lock()
-	s := c.standby
-	if s == nil || time.Now().Before(s.dialAt) {
-		c.mutex.Unlock()
+// dialStandby replaces the socket of s. The caller does not hold the mutex.
+func (c *Conn) dialStandby(ctx context.Context, s *standbyPath, network string, candidateIndex int) {
+	socket, err := c.dialCandidate(ctx, network, s.node.Candidates[candidateIndex])
+	if err != nil {
 		return
 	}
-	index := s.nextIndex
-	s.dialAt, s.nextIndex = time.Now().Add(rebindTimeout), (index+1)%len(s.node.Candidates)
-	c.mutex.Unlock()
-
-	socket, err := c.dialCandidate(ctx, "udp", s.node.Candidates[index])
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case err != nil:
-	case c.standby != s:
+	if c.standby != s {
 		_ = socket.Close()
-	default:
-		if s.socket != nil {
-			s.closeSocket()
-		}
-		s.socket, s.closeSocket, s.checkAt, s.checkTimeout = socket, closeWithContext(ctx, socket), time.Now(), checkTimeoutMargin
-		s.candidateIndex, s.checker = index, transport.NewChecker(c.config.Local, c.config.Remote, c.path.socketCount+1)
-		go c.readStandbySocket(s, socket)
+		return
 	}
+	if s.socket != nil {
+		s.closeSocket()
+	}
+	now := time.Now()
+	s.socket, s.closeSocket, s.candidateIndex = socket, closeWithContext(ctx, socket), candidateIndex
+	s.checker = transport.NewChecker(c.config.Local, c.config.Remote, c.path.socketCount+1)
+	s.checkAt, s.checkTimeout, s.dialAt = now, checkTimeoutMargin, now.Add(rebindTimeout)
+	go c.readStandbySocket(s, socket)
+	c.wakeControlLoop()
 }
 
-// checkStandbyIfDue returns the time until it must run again. The caller holds the mutex.
-func (c *Conn) checkStandbyIfDue(now time.Time) (timeout time.Duration) {
+// checkStandbyIfDue dials and checks, and returns the time until it must run again. The caller holds the mutex.
+func (c *Conn) checkStandbyIfDue(ctx context.Context, now time.Time) (timeout time.Duration) {
 	s := c.standby
 	if s == nil {
 		return consentInterval + idleExtension
 	}
-	if s.socket == nil || !now.Before(s.dialAt) {
+	if !now.Before(s.dialAt) {
+		network := "udp"
+		if c.path.isTCP {
+			network = "tcp"
+		}
+		go c.dialStandby(ctx, s, network, s.nextIndex)
+		s.dialAt, s.nextIndex = now.Add(rebindTimeout), (s.nextIndex+1)%len(s.node.Candidates)
+	}
+	if s.socket == nil {
 		return s.dialAt.Sub(now)
 	}
 	if !now.Before(s.checkAt) {
