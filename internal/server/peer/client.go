@@ -158,7 +158,9 @@ func (c *Client) call(ctx context.Context, timeout time.Duration, method, peerUR
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var body bytes.Buffer
-	if input != nil {
+	if fields, isBinary := input.(binaryFields); isBinary {
+		body.Write(fields.encode())
+	} else if input != nil {
 		if err := json.NewEncoder(&body).Encode(input); err != nil {
 			return "", err
 		}
@@ -182,7 +184,9 @@ func (c *Client) call(ctx context.Context, timeout time.Duration, method, peerUR
 		}
 		return incarnation, err
 	}
-	if output != nil && response.StatusCode != http.StatusNoContent {
+	if fields, isBinary := output.(*binaryFields); isBinary {
+		*fields, err = readBinaryFields(response.Body)
+	} else if output != nil && response.StatusCode != http.StatusNoContent {
 		err = json.NewDecoder(response.Body).Decode(output)
 	}
 	// HTTP/1.1 reuses a connection only if the body has been read to its end.

@@ -26,25 +26,26 @@ const (
 	maxMirrorBytes = 256 << 10
 )
 
-// mirroredRoom has a forward.MirrorCall's message. The response has a reply for each, which is empty if the room has none.
-type mirroredRoom struct {
-	Room    string `json:"room"`
-	Message []byte `json:"message"`
-}
-
 // MirrorReceiver applies a message to this node's replica of roomName, and returns the reply or nil.
 type MirrorReceiver func(roomName string, message []byte) (reply []byte)
 
+// ServeHTTP takes the name and the message of each room. The response has a reply for each, which is empty if the room has none.
 func (receive MirrorReceiver) ServeHTTP(response http.ResponseWriter, request *http.Request) {
 	if receive == nil {
 		http.NotFound(response, request)
-	} else if rooms, valid := decodeRequest[[]mirroredRoom](response, request); valid {
-		replies := make([][]byte, len(rooms))
-		for i, room := range rooms {
-			replies[i] = receive(room.Room, room.Message)
-		}
-		writeJSON(response, replies)
+		return
 	}
+	fields, err := readBinaryFields(request.Body)
+	if err != nil || len(fields)%2 != 0 {
+		http.Error(response, "the request is not a list of room names and messages", http.StatusBadRequest)
+		return
+	}
+	var replies binaryFields
+	for room := range slices.Chunk(fields, 2) {
+		replies = append(replies, receive(string(room[0]), room[1]))
+	}
+	response.Header().Set("Content-Type", "application/octet-stream")
+	_, _ = response.Write(replies.encode())
 }
 
 // MirrorSender merges the mirror messages of a node's rooms into one call at a time per standby. A room has at most one
@@ -140,13 +141,13 @@ func (s *MirrorSender) takeCalls(target store.Node, queue *mirrorQueue) []queued
 	return calls
 }
 
-func (s *MirrorSender) sendCalls(target store.Node, calls []queuedMirror) (replies [][]byte, err error) {
+func (s *MirrorSender) sendCalls(target store.Node, calls []queuedMirror) (replies binaryFields, err error) {
 	if !CanSendKeys(target) {
 		return nil, fmt.Errorf("%s is neither https nor on loopback", target.PeerURL)
 	}
-	rooms := make([]mirroredRoom, len(calls))
-	for i, call := range calls {
-		rooms[i] = mirroredRoom{call.roomName, call.Message}
+	rooms := make(binaryFields, 0, 2*len(calls))
+	for _, call := range calls {
+		rooms = append(rooms, []byte(call.roomName), call.Message)
 	}
 	incarnation, err := s.client.call(s.ctx, s.client.timeout, http.MethodPost, target.PeerURL, mirrorPath, rooms, &replies)
 	if err == nil && (incarnation != target.Incarnation || len(replies) != len(calls)) {
