@@ -35,7 +35,9 @@ func (r *router) applyActivation(activation table.Activation) {
 	}
 	wasActivated := r.isActivated()
 	if r.activation, r.activatedAt = activation, r.now; !r.isActivated() {
-		r.tailProbesEndAt = r.now.Add(rtpstream.MaxRepairAge)
+		if r.tailProbesEndAt = r.now.Add(rtpstream.MaxRepairAge); r.mirror != nil {
+			r.mirror.redirect(r.mirror.standby)
+		}
 	} else {
 		r.room.standbyMirror.releaseGrants(r.now, false)
 	}

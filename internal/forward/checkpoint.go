@@ -100,6 +100,9 @@ func (m *peerMirror) AppendUplinks(uplinks []mirror.UplinkState) []mirror.Uplink
 		}
 		if t.source == u {
 			state.FirstIndex = t.firstIndex
+			if !u.IsSilent(m.peer.router.now) {
+				state.Measurements.Bitrate = u.meter.GetBitrate(m.peer.router.now)
+			}
 		}
 		if t.simulcast != nil && t.layer < u.Stream().LayerCount {
 			state.Rank, state.Measurements.Layer = t.layer, t.simulcast.monitor.GetSentLayer(t.layer)
@@ -119,7 +122,7 @@ func (m *peerMirror) GetPosition(ssrc uint32) (position mirror.Position, found b
 	if d == nil {
 		return mirror.Position{Position: g.position}, true
 	}
-	position = mirror.Position{Position: d.GetPosition(), Shift: d.GetShift()}
+	position = mirror.Position{Position: d.GetPosition(), Shift: d.GetShift(), IsPaused: d.isPaused && !d.preference.Hidden}
 	if u := d.track.source; u != nil {
 		position.Source, position.IsFlowing = u.mirrorSource, !d.IsWaiting()
 	}

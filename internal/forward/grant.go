@@ -27,8 +27,8 @@ type grantedStream struct {
 	hold      hold
 	advance   advance
 	isWatched bool
-	// hasSent tells that a packet has followed the last endPinning.
-	hasSent bool
+	// hasSent tells that a packet has followed the last endPinning, at which the downlink wasPaused.
+	hasSent, wasPaused bool
 }
 
 // hold withholds the packets of source from firstIndex on, of which the grant has refused the first as number and
@@ -90,11 +90,11 @@ func (g *grantedStream) detachDownlink() {
 // endPinning precedes or follows a change of d's mapping. If the standby learns of that before the next packet, none waits.
 func (d *downlink) endPinning() {
 	if g := d.grant; g != nil && g.stream != nil {
-		if g.hasSent {
+		if g.hasSent || g.wasPaused != d.isPaused {
 			g.peer.MarkPositionChanged(g.ssrc)
 			g.peer.room.hasChanges = true
 		}
-		d.steadyStream, g.hasSent = nil, false
+		d.steadyStream, g.hasSent, g.wasPaused = nil, false, d.isPaused
 		g.stream.SetPinning(false)
 	}
 }

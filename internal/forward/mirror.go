@@ -25,7 +25,7 @@ type MirrorConfig struct {
 type MirrorCall struct {
 	// Message may have keys, and must never be logged or stored.
 	Message []byte
-	// IsUrgent tells that a downlink or the standby's first checkpoint waits for the reply.
+	// IsUrgent tells that a takeover or a downlink would suffer from a delay.
 	IsUrgent bool
 	// Finish takes the reply, or nil if the call has failed. It does not block.
 	Finish func(reply []byte)
@@ -44,6 +44,8 @@ type roomMirror struct {
 	// hasChanges makes the next routine message leave even if the room is idle. isUrgent makes it leave at once.
 	hasChanges, isUrgent bool
 	nextMessageAt        time.Time
+	// changedAt is that of the last table.
+	changedAt uint64
 
 	formerStandbys []*formerStandby
 	nextRequestAt  time.Time
@@ -171,7 +173,9 @@ func (m *roomMirror) finishCall(redirectCount int, reply []byte) {
 
 // applyTable runs after the peers match the router's table.
 func (m *roomMirror) applyTable() {
-	m.hasChanges = true
+	// A takeover resends nothing while the checkpoint is older than such an event.
+	m.hasChanges, m.isUrgent = true, m.isUrgent || m.router.table.ChangedAt != m.changedAt
+	m.changedAt = m.router.table.ChangedAt
 	m.peers = slices.DeleteFunc(m.peers, func(mirrored *peerMirror) bool {
 		if mirrored.peer.isClosed {
 			m.sender.CloseTransport(mirrored.Transport)

@@ -233,6 +233,56 @@ func TestClosedStreamLeavesItsGrant(t *testing.T) {
 	}
 }
 
+func TestDeactivatedReplicaKeepsOnlyTheTransportsThatDidNotMove(t *testing.T) {
+	t.Parallel()
+	for _, isMoved := range []bool{false, true} {
+		s := newMoveSimulation(t, 1, 180)
+		previous := s.active
+		previous.table.Activation = table.Activation{}
+		previous.applyTable()
+		s.runFor(100 * time.Millisecond)
+		if previous.table.Activation.Epoch = 1; isMoved {
+			s.takeOver()
+		} else {
+			s.standby.table.Activation = table.Activation{Epoch: 2}
+			s.standby.applyTable()
+		}
+		previous.table.Activation = table.Activation{}
+		s.runFor(2 * time.Second)
+		require.Equal(t, isMoved, previous.failedCount > 0)
+		require.Equal(t, !isMoved, previous.router.peers[peerKey{transportID: 1}].mirror.HasRemainder())
+	}
+}
+
+func TestPausedVideoStaysPausedAndCausesNoKeyframe(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180, 180)
+	s.active.table.Transports[2].InheritedLimit = table.InheritedLimit{Epoch: 1, Bitrate: 30_000}
+	s.active.applyTable()
+	s.runFor(2 * MirrorInterval)
+	isPaused := func() bool { return s.active.router.peers[peerKey{transportID: 2}].downlinks[200].isPaused }
+	require.True(t, isPaused())
+	s.active.table.Transports[2].InheritedLimit = table.InheritedLimit{}
+	requestCount := s.publisher.keyframeRequestCount
+	s.crashAndTakeOver(60 * time.Millisecond)
+	for range 30 {
+		s.runFor(simulationStep)
+		require.True(t, isPaused())
+	}
+	require.Equal(t, requestCount, s.publisher.keyframeRequestCount)
+}
+
+func TestTakeoverRightAfterAnEventContinuesTheStreams(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180)
+	s.runFor(2 * simulationStep)
+	s.requireUninterrupted(func() {
+		s.commitEvent(func([]table.Transport) {})
+		s.runFor(simulationStep)
+		s.crashAndTakeOver(60 * time.Millisecond)
+	})
+}
+
 func TestLargeStateIsMirroredInSeveralMessages(t *testing.T) {
 	t.Parallel()
 	s := newMoveSimulation(t, 1, 180, 180, 180)

@@ -61,6 +61,8 @@ type simulatedReplica struct {
 	isPaused, isCutOff bool
 	inheritable        []table.Inheritable
 	allocatedSSRCCount uint32
+	// failedCount counts the requests with HasFailed.
+	failedCount int
 }
 
 // newMoveSimulation has one subscriber for each of maxHeights, and a standby that has their pins.
@@ -219,7 +221,11 @@ func (s *moveSimulation) claimRoom(r *simulatedReplica, previousEpoch int64) {
 }
 
 func (s *moveSimulation) serveRequest(r *simulatedReplica, request table.GrantRequest) {
-	require.False(s.t, request.HasFailed)
+	if request.HasFailed {
+		require.Zero(s.t, r.table.Activation, "an activated replica has failed to inherit a transport")
+		r.failedCount++
+		return
+	}
 	client, entry := s.clients[request.TransportID], &r.table.Transports[request.TransportID]
 	if request.NeedsClaim && !s.isStoreDown {
 		s.schedule(simulationStep, func() { s.claimRoom(r, r.router.activation.Epoch) })

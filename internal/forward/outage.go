@@ -26,6 +26,8 @@ type outage struct {
 	firstIndex             uint64
 	startedAt, inheritedAt time.Time
 	requestCount           int
+	// bitrate is the checkpoint's. The uplink's meter keeps it until the resent packets have arrived.
+	bitrate float64
 	// firstPacketAt is zero until a packet has arrived.
 	nextRequestAt, firstPacketAt time.Time
 	// fetchedIndexes are those below firstIndex that a subscriber has requested.
@@ -62,7 +64,7 @@ func (r *router) repairOutages() {
 func (u *uplink) repairOutage() {
 	p, o := u.peer, u.outage
 	now := p.router.now
-	if !u.ExpectsOutage() && o.firstPacketAt.IsZero() {
+	if u.meter.RestoreBitrate(now, o.bitrate); !u.ExpectsOutage() && o.firstPacketAt.IsZero() {
 		o.firstPacketAt = now
 	}
 	switch elapsed := now.Sub(o.firstPacketAt); {

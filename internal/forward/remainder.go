@@ -17,6 +17,8 @@ const (
 	releaseDelay = 2 * time.Second
 	// releaseTimeout is how long a release is awaited before the room must be claimed.
 	releaseTimeout = 250 * time.Millisecond
+	// deactivationTimeout is how long a deactivated room awaits a release, before it gives the transport up.
+	deactivationTimeout = time.Second
 	// A stream with fewer remaining numbers than minReclaimCount needs a claim, and below minRemainingCount a new SSRC. A
 	// healthy standby leaves at least 12,000.
 	minReclaimCount, minRemainingCount = 6000, 1500
@@ -34,9 +36,9 @@ func (r *Room) SetGrantHandler(handle GrantHandler) { r.standbyMirror.grantHandl
 type formerStandby struct {
 	MirrorConfig
 	token indexgrant.Token
-	// requestedAt is zero until its release has been requested.
+	// requestedAt is zero until its release has been forced.
 	replacedAt, requestedAt time.Time
-	isActivated             bool
+	isActivated, isCalling  bool
 }
 
 // ReceiveClaim tells the room that this replica has won the claim that ended previousEpoch. The transports whose grants
@@ -73,23 +75,34 @@ func (m *peerMirror) applyVote() {
 	}
 }
 
-// requestReleases asks the former standbys that cannot be meant to take the room over.
+// requestReleases ends the former standbys that cannot be meant to take the room over. A deactivated room only asks for their
+// outcomes, because a standby's engine may get its activation after this one has lost its own.
 func (m *roomMirror) requestReleases() {
 	r := m.router
 	m.formerStandbys = slices.DeleteFunc(m.formerStandbys, func(former *formerStandby) bool { return !m.sender.HasOpenGrant(former.token) })
 	for _, former := range m.formerStandbys {
-		if !former.requestedAt.IsZero() || m.standby.Send == nil && (!r.isActivated() || r.now.Sub(former.replacedAt) < releaseDelay) {
-			continue
+		switch {
+		case former.isActivated:
+		case !r.isActivated():
+			if !former.isCalling {
+				m.callFormerStandby(former, false)
+			}
+		case former.requestedAt.IsZero() && (m.standby.Send != nil || r.now.Sub(former.replacedAt) >= releaseDelay):
+			former.requestedAt, m.nextRequestAt = r.now, r.now.Add(releaseTimeout)
+			m.callFormerStandby(former, true)
 		}
-		former.requestedAt, m.nextRequestAt = r.now, r.now.Add(releaseTimeout)
-		former.Send(MirrorCall{Message: mirror.BuildReleaseRequest(former.token), IsUrgent: true, Finish: func(reply []byte) {
-			r.room.submitTask(func() { m.finishRelease(former, mirror.ParseOutcome(reply)) })
-		}})
 	}
 }
 
+func (m *roomMirror) callFormerStandby(former *formerStandby, isForced bool) {
+	former.isCalling = true
+	former.Send(MirrorCall{Message: mirror.BuildReleaseRequest(former.token, isForced), IsUrgent: true, Finish: func(reply []byte) {
+		m.router.room.submitTask(func() { m.finishRelease(former, mirror.ParseOutcome(reply)) })
+	}})
+}
+
 func (m *roomMirror) finishRelease(former *formerStandby, outcome mirror.Outcome) {
-	if former.isActivated = outcome == mirror.Activated; outcome == mirror.Released {
+	if former.isCalling, former.isActivated = false, former.isActivated || outcome == mirror.Activated; outcome == mirror.Released {
 		m.sender.ReceiveRelease(former.token)
 		m.isUrgent = true
 	}
@@ -136,7 +149,7 @@ func (g *grantedStream) review() (isDone bool) {
 func (m *roomMirror) sendRequests() {
 	m.nextRequestAt = m.router.now.Add(grantRequestInterval)
 	for _, mirrored := range m.peers {
-		if request := mirrored.buildRequest(); request.Ballot != 0 || request.NeedsClaim || len(request.SSRCs) > 0 {
+		if request := mirrored.buildRequest(); request.HasFailed || request.Ballot != 0 || request.NeedsClaim || len(request.SSRCs) > 0 {
 			m.router.sendGrantRequest(request)
 		}
 	}
@@ -149,6 +162,9 @@ func (r *router) sendGrantRequest(request table.GrantRequest) {
 }
 
 func (m *peerMirror) buildRequest() table.GrantRequest {
+	if r := m.peer.router; r.isDeactivated() {
+		return table.GrantRequest{TransportID: m.peer.entry.ID, HasFailed: !m.HasRemainder() && r.now.Sub(r.activatedAt) >= deactivationTimeout}
+	}
 	request, isShort := table.GrantRequest{TransportID: m.peer.entry.ID, Ballot: m.GetBallot()}, false
 	for _, g := range m.watched {
 		if g.downlink == nil {

@@ -134,9 +134,10 @@ func (t *takeover) continueUplink(u *uplink, state *mirror.InheritedUplink) {
 	if u.track.source != u {
 		return
 	}
+	u.meter.RestoreBitrate(now, state.Measurements.Bitrate)
 	u.track.discardReceivedPackets()
 	if nextIndex > 0 && !state.Muted && t.mayResend() {
-		u.track.firstIndex, u.outage = state.FirstIndex, &outage{firstIndex: nextIndex, startedAt: t.ReceivedAt, inheritedAt: now}
+		u.track.firstIndex, u.outage = state.FirstIndex, &outage{firstIndex: nextIndex, startedAt: t.ReceivedAt, inheritedAt: now, bitrate: state.Measurements.Bitrate}
 		u.RestoreClock(state.MeasuredAt, state.Measurements.Clock)
 	}
 }
@@ -153,6 +154,9 @@ func (t *takeover) continueDownlink(d *downlink, position mirror.Position) {
 		d.moveToTrack(u.track)
 		d.level, d.demand = layers.Level{Spatial: u.track.layer, Temporal: layers.FullFrameRate}, u.track.layer
 		d.applyTemporalLayer()
+	}
+	if position.IsPaused && d.peer.mirror.inherited.limit > 0 {
+		d.isPaused = true
 	}
 	u := d.track.source
 	if u == nil || u.outage == nil || u.mirrorSource != pin.Source || d.isPaused {
@@ -186,6 +190,7 @@ func (p *peer) resumeContinuedStreams() (isContinued bool) {
 	if inherited.limit > 0 {
 		p.session.Estimator.AdoptLimit(r.now, inherited.limit)
 		p.startPacer()
+		p.allocateBandwidth()
 	}
 	for _, d := range p.downlinks {
 		firstIndex, isPinned := inherited.continued[d]

@@ -39,3 +39,9 @@ func (s *ArrivalSet) AddFeedback(message []byte) {
 func (s *ArrivalSet) Contains(sequenceNumber uint16) bool {
 	return s[sequenceNumber/64]>>(sequenceNumber%64)&1 != 0
 }
+
+// RestoreBitrate makes m continue as if the stream had had bitrate for the last period.
+func (m *RateMeter) RestoreBitrate(now time.Time, bitrate float64) {
+	const nominalFrameCount = 50
+	*m = RateMeter{startedAt: now, frameStartedAt: now, previousDuration: meterPeriod, previousFrameCount: nominalFrameCount, previousByteCount: int(bitrate * meterPeriod.Seconds() / 8)}
+}

@@ -71,6 +71,9 @@ func (h *Holder[M]) GetFirstSSRC() uint32 { return h.grant.SSRCOffset + h.blockS
 // GetOpenGrant returns the grant that this replica has opened and not closed.
 func (h *Holder[M]) GetOpenGrant() (grant Grant, isOpen bool) { return h.grant, h.role == grantor }
 
+// HasRemainder reports whether no grant limits this replica.
+func (h *Holder[M]) HasRemainder() bool { return h.role == remainderOwner }
+
 // ListStreams returns the open streams. The caller must not modify the slice.
 func (h *Holder[M]) ListStreams() []*Stream[M] { return h.streams }
 

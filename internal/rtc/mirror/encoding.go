@@ -137,6 +137,7 @@ func visitMessage(c *coder, m *message) {
 		c.fail()
 	}
 	visitOptional(c, &m.release, visitToken)
+	visitBool(c, &m.isReleaseForced)
 	visitInteger(c, &m.session)
 	visitInteger(c, &m.sequence)
 	visitInteger(c, &m.tableSequence)
@@ -212,6 +213,7 @@ func visitMeasurements(c *coder, m *Measurements) {
 	visitInteger(c, &m.Clock.NTPTime)
 	visitInteger(c, &m.Clock.Timestamp)
 	visitDuration(c, &m.Clock.Age)
+	visitBitrate(c, &m.Bitrate)
 	visitInteger(c, &m.Layer.Height)
 	visitBool(c, &m.Layer.IsLive)
 	visitBitrate(c, &m.Layer.BurstBitrate)
@@ -233,6 +235,7 @@ func visitPosition(c *coder, position *agedPosition) {
 	visitSource(c, &position.Source)
 	visitFrameNumbers(c, &position.Shift)
 	visitBool(c, &position.IsFlowing)
+	visitBool(c, &position.IsPaused)
 }
 
 func visitUpdate(c *coder, update *indexgrant.Update[Mapping]) {

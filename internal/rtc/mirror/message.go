@@ -71,21 +71,26 @@ type Progress struct {
 type Measurements struct {
 	Clock rtpstream.ClockSnapshot
 	Layer layers.Layer
+	// Bitrate is in bits per second.
+	Bitrate float64
 }
 
 // Position is the end of a downlink's output, from which a standby starts a segment if it cannot continue the pinned one.
 type Position struct {
 	// Position.FrameNumbers is outdated while IsFlowing. The source's numbers plus Shift replace it.
 	rtpstream.Position
-	Source    Source
-	Shift     codec.FrameNumbers
-	IsFlowing bool
+	Source Source
+	Shift  codec.FrameNumbers
+	// IsPaused tells that the subscriber's link or the node had no capacity for the downlink.
+	IsFlowing, IsPaused bool
 }
 
 // message goes from a Sender to a Receiver. It is repeated until it has a reply. Its times are ages.
 type message struct {
-	// release, if set, asks for the release of that token. The message then has no other field, and its reply is one Outcome.
-	release *indexgrant.Token
+	// release, if set, asks for the Outcome of that token, which is the whole reply. isReleaseForced first ends a standby
+	// that is still passive. The message then has no other field.
+	release         *indexgrant.Token
+	isReleaseForced bool
 	// session identifies the Sender's standby, and sequence counts its messages from 1. The first one is empty, and the
 	// reply to it has the token without which no keys are sent.
 	session, sequence uint64
@@ -114,7 +119,7 @@ type streamValue[T any] struct {
 	value T
 }
 
-// agedPosition has age in place of SentAt.
+// agedPosition has age in place of SentAt. It is negative if the stream has sent nothing.
 type agedPosition struct {
 	Position
 	age time.Duration

@@ -145,7 +145,7 @@ func TestOnlyAStandbyThatIsNotActivatedReleasesItsGrants(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			p := newPair(t)
-			request := BuildReleaseRequest(p.openGrant())
+			request := BuildReleaseRequest(p.openGrant(), true)
 			test.change(p)
 			require.Equal(t, test.expected, ParseOutcome(p.deliverMessage(request)))
 			require.Equal(t, test.expected, ParseOutcome(AnswerRelease(p.ledger, request)))
@@ -158,7 +158,7 @@ func FuzzReceiveMessage(f *testing.F) {
 	seed := newPair(f)
 	f.Add(seed.exchangeMessage())
 	f.Add(seed.exchangeMessage())
-	f.Add(BuildReleaseRequest(indexgrant.Token{}))
+	f.Add(BuildReleaseRequest(indexgrant.Token{}, true))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		p := newPair(t)
 		p.exchangeMessage()

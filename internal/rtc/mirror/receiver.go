@@ -74,7 +74,7 @@ func (r *Receiver) ReceiveMessage(now time.Time, data []byte) (encodedReply []by
 	case err != nil:
 		return nil, err
 	case m.release != nil:
-		if s != nil && s.token == *m.release {
+		if s != nil && s.token == *m.release && m.isReleaseForced {
 			r.Release(now)
 		}
 		return AnswerRelease(r.ledger, data), nil
@@ -143,7 +143,9 @@ func (t *Inheritance) applyChange(now time.Time, change *transportChange) {
 	}
 	t.applyUplinks(now, change)
 	for _, position := range change.positions {
-		position.value.SentAt = now.Add(-position.value.age)
+		if position.value.age >= 0 {
+			position.value.SentAt = now.Add(-position.value.age)
+		}
 		t.Positions[position.ssrc] = position.value.Position
 	}
 }

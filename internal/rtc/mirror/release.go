@@ -33,9 +33,10 @@ func AnswerRelease(ledger Ledger, data []byte) (encodedReply []byte) {
 	return nil
 }
 
-// BuildReleaseRequest returns the message that makes the standby with token release its grants, unless it has been activated.
-func BuildReleaseRequest(token indexgrant.Token) []byte {
-	return encode(&message{release: &token}, visitMessage)
+// BuildReleaseRequest returns the message that asks for the Outcome of the standby with token. If isForced, a passive standby
+// releases its grants first.
+func BuildReleaseRequest(token indexgrant.Token, isForced bool) []byte {
+	return encode(&message{release: &token, isReleaseForced: isForced}, visitMessage)
 }
 
 // ParseOutcome takes the reply to a release request, or nil if there is none.

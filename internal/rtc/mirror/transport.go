@@ -38,6 +38,7 @@ type sentState struct {
 	uplinks         []UplinkState
 	windows         map[transport.WindowKey]uint64
 	nextNumber      uint64
+	limit           float64
 	refreshedAt     time.Time
 }
 
@@ -88,7 +89,8 @@ func (t *Transport) RecordState(now time.Time, state State) {
 	if isRefresh {
 		sent.refreshedAt = now
 	}
-	if isRefresh || session.Estimator.GetNextNumber()-sent.nextNumber >= maxUnsentNumberCount {
+	if isRefresh || session.Estimator.GetNextNumber()-sent.nextNumber >= maxUnsentNumberCount || session.Estimator.Limit() != sent.limit {
+		sent.limit = session.Estimator.Limit()
 		t.recordLink(session.GetLink(now))
 	}
 	t.sender.uplinks = state.AppendUplinks(t.sender.uplinks[:0])
@@ -147,7 +149,7 @@ func findUplink(uplinks []UplinkState, ssrc uint32) (index int) {
 
 func (m Measurements) needsSending(sent Measurements, isRefresh bool) bool {
 	return m.Layer.Height != sent.Layer.Height || m.Layer.IsLive != sent.Layer.IsLive || m.Clock.NTPTime == 0 && sent.Clock.NTPTime != 0 ||
-		isRefresh && (m.Layer != sent.Layer || m.Clock.NTPTime != sent.Clock.NTPTime)
+		isRefresh && (m.Layer != sent.Layer || m.Bitrate != sent.Bitrate || m.Clock.NTPTime != sent.Clock.NTPTime)
 }
 
 // recordDownlinks leaves hasChangedStreams set after an update, because a base slides by only one step in each.
@@ -160,8 +162,12 @@ func (t *Transport) recordDownlinks(now time.Time, state State) {
 		t.MarkPositionChanged(checkpoint.SSRC)
 	}
 	for _, ssrc := range t.staleSSRCs {
-		if position, found := state.GetPosition(ssrc); found && !position.SentAt.IsZero() {
-			t.change.positions = append(t.change.positions, streamValue[agedPosition]{ssrc, agedPosition{position, now.Sub(position.SentAt)}})
+		if position, found := state.GetPosition(ssrc); found {
+			aged := agedPosition{position, now.Sub(position.SentAt)}
+			if position.SentAt.IsZero() {
+				aged.age = -time.Second
+			}
+			t.change.positions = append(t.change.positions, streamValue[agedPosition]{ssrc, aged})
 		}
 	}
 	t.staleSSRCs, t.sender.recordedBytes = t.staleSSRCs[:0], t.sender.recordedBytes+downlinkBytes*len(t.staleSSRCs)
