@@ -43,6 +43,7 @@ type uplink struct {
 	outage      *outage
 	isResending bool
 	openRepair  openRepair
+	copiedIndex uint64
 }
 
 func (p *peer) reconcileUplinks(entries []table.Uplink) {

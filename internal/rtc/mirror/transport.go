@@ -121,7 +121,10 @@ func (t *Transport) recordUplinks(uplinks []UplinkState, isRefresh bool) {
 		if current.Uplink != previous.Uplink {
 			change.uplinks = append(change.uplinks, current.Uplink)
 		}
-		if current.Progress != previous.Progress {
+		for _, packet := range current.Copies {
+			change.copies = append(change.copies, streamValue[Copy]{current.SSRC, packet})
+		}
+		if current.Copies = nil; current.Progress != previous.Progress {
 			change.progress = append(change.progress, streamValue[Progress]{current.SSRC, current.Progress})
 		}
 		if current.Measurements.needsSending(previous.Measurements, isRefresh) {
@@ -175,5 +178,5 @@ func (t *Transport) recordDownlinks(now time.Time, state State) {
 
 func (c *transportChange) isEmpty() bool {
 	return c.association == nil && c.signaling == nil && c.link == nil && c.update == nil &&
-		len(c.bindings)+len(c.uplinks)+len(c.progress)+len(c.measurements)+len(c.closedSSRCs)+len(c.positions) == 0
+		len(c.copies)+len(c.bindings)+len(c.uplinks)+len(c.progress)+len(c.measurements)+len(c.closedSSRCs)+len(c.positions) == 0
 }
