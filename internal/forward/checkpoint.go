@@ -99,7 +99,7 @@ func (m *peerMirror) AppendUplinks(uplinks []mirror.UplinkState) []mirror.Uplink
 			Measurements: mirror.Measurements{Clock: u.GetClockSnapshot(m.peer.router.now)},
 		}
 		if t.source == u {
-			state.FirstIndex, state.Copies = t.firstIndex, u.takeCopies()
+			state.FirstIndex = t.firstIndex
 			if !u.IsSilent(m.peer.router.now) {
 				state.Measurements.Bitrate = u.meter.GetBitrate(m.peer.router.now)
 			}

@@ -336,7 +336,7 @@ func (c *simulatedSubscriber) sendFeedback() {
 			c.sendPackets(&rtcp.ReceiverReport{SSRC: 1, Reports: []rtcp.ReceptionReport{{SSRC: ssrc, LastSequenceNumber: uint32(stream.highestNumber)}}})
 		}
 		if stream.nextNumber <= stream.highestNumber && !now.Before(stream.nextNACKAt) {
-			stream.nextNACKAt = now.Add(2*simulatedDelay + 30*time.Millisecond)
+			stream.nextNACKAt = now.Add(3 * simulatedDelay)
 			c.requestRepair(ssrc, stream)
 		}
 	}

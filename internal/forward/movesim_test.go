@@ -19,15 +19,14 @@ import (
 
 const (
 	simulationStep = 10 * time.Millisecond
+	// simulatedDelay is that of every client's link, in each direction.
+	simulatedDelay = 30 * time.Millisecond
 )
-
-// simulatedDelay is that of every client's link, in each direction.
-var simulatedDelay = 30 * time.Millisecond
 
 // moveSimulation runs real engines on a virtual clock. It plays their replicas, and clients that behave like browsers:
 // one simulcast publisher at index 0, and subscribers. Every datagram of every engine is audited.
 type moveSimulation struct {
-	t      testing.TB
+	t      *testing.T
 	random *rand.Rand
 	now    time.Time
 	// events is in order of scheduling.
@@ -67,7 +66,7 @@ type simulatedReplica struct {
 }
 
 // newMoveSimulation has one subscriber for each of maxHeights, and a standby that has their pins.
-func newMoveSimulation(t testing.TB, seed uint64, maxHeights ...uint16) *moveSimulation {
+func newMoveSimulation(t *testing.T, seed uint64, maxHeights ...uint16) *moveSimulation {
 	s := &moveSimulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Now().Truncate(time.Second), epoch: 1}
 	s.active, s.publisher = s.addReplica(), s.addPublisher()
 	entries := []table.Transport{{Uplinks: s.publisher.listUplinks()}}

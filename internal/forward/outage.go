@@ -116,9 +116,8 @@ func (d *downlink) fetchPacket(sequenceNumber uint16) {
 	u := d.track.source
 	now, o := u.peer.router.now, u.outage
 	index, found := d.FindSourceIndex(sequenceNumber)
-	_, isCopied := u.cache.Find(now, index)
 	switch {
-	case !found || isCopied || index >= o.firstIndex || now.Sub(o.inheritedAt) >= rtpstream.MaxRepairAge || slices.Contains(o.fetchedIndexes, index):
+	case !found || index >= o.firstIndex || now.Sub(o.inheritedAt) >= rtpstream.MaxRepairAge || slices.Contains(o.fetchedIndexes, index):
 	case o.firstIndex-index > rtpstream.MaxFetchCount || u.Stream().IsVideo() && !u.peer.session.RepeatsDatagrams:
 		if u.Stream().IsVideo() && u.RandomAccessIndex() < o.firstIndex {
 			d.requestKeyframe()

@@ -138,7 +138,6 @@ func (t *takeover) continueUplink(u *uplink, state *mirror.InheritedUplink) {
 	u.track.discardReceivedPackets()
 	if nextIndex > 0 && !state.Muted && t.mayResend() {
 		u.track.firstIndex, u.outage = state.FirstIndex, &outage{firstIndex: nextIndex, startedAt: t.ReceivedAt, inheritedAt: now, bitrate: state.Measurements.Bitrate}
-		u.cache = state.Cache
 		u.RestoreClock(state.MeasuredAt, state.Measurements.Clock)
 	}
 }

@@ -43,7 +43,6 @@ type uplink struct {
 	outage      *outage
 	isResending bool
 	openRepair  openRepair
-	copiedIndex uint64
 }
 
 func (p *peer) reconcileUplinks(entries []table.Uplink) {

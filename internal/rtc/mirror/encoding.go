@@ -154,12 +154,6 @@ func visitChange(c *coder, change *transportChange) {
 	visitList(c, &change.uplinks, visitUplink)
 	visitStreamValues(c, &change.progress, visitProgress)
 	visitStreamValues(c, &change.measurements, visitMeasurements)
-	visitStreamValues(c, &change.copies, func(c *coder, packet *Copy) {
-		visitInteger(c, &packet.Index)
-		visitInteger(c, &packet.Timestamp)
-		visitBool(c, &packet.Marker)
-		visitBytes(c, &packet.Payload)
-	})
 	visitList(c, &change.closedSSRCs, visitInteger)
 	visitOptional(c, &change.update, visitUpdate)
 	visitStreamValues(c, &change.positions, visitPosition)

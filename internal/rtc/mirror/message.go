@@ -47,16 +47,6 @@ type UplinkState struct {
 	Uplink
 	Progress     Progress
 	Measurements Measurements
-	// Copies are the packets that the standby should hold, and has not been sent.
-	Copies []Copy
-}
-
-// Copy is a packet of an uplink.
-type Copy struct {
-	Index     uint64
-	Timestamp uint32
-	Marker    bool
-	Payload   []byte
 }
 
 // Uplink is the part of an incoming stream's state that rarely changes. Its SSRC is set even if it has a label.
@@ -119,7 +109,6 @@ type transportChange struct {
 	uplinks      []Uplink
 	progress     []streamValue[Progress]
 	measurements []streamValue[Measurements]
-	copies       []streamValue[Copy]
 	closedSSRCs  []uint32
 	update       *indexgrant.Update[Mapping]
 	positions    []streamValue[agedPosition]

@@ -8,10 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/pion/rtp"
-
 	"github.com/wovenleaf/rsfu/internal/rtc/indexgrant"
-	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
@@ -63,7 +60,6 @@ type Inheritance struct {
 type InheritedUplink struct {
 	UplinkState
 	MeasuredAt time.Time
-	Cache      rtpstream.Cache
 }
 
 // NewReceiver returns a Receiver that draws its tokens from random, which must be unpredictable, and records their outcomes in ledger.
@@ -175,14 +171,6 @@ func (t *Inheritance) applyUplinks(now time.Time, change *transportChange) {
 	for _, progress := range change.progress {
 		if state := t.Uplinks[progress.ssrc]; state != nil {
 			state.Progress = progress.value
-		}
-	}
-	for _, packet := range change.copies {
-		if state := t.Uplinks[packet.ssrc]; state != nil {
-			state.Cache.SetRetention(time.Second)
-			state.Cache.Add(now, rtpstream.ParsePacket(state.Codec, packet.value.Index, &rtp.Packet{
-				Header: rtp.Header{Timestamp: packet.value.Timestamp, Marker: packet.value.Marker}, Payload: packet.value.Payload,
-			}))
 		}
 	}
 	for _, measurements := range change.measurements {

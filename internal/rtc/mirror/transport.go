@@ -121,10 +121,7 @@ func (t *Transport) recordUplinks(uplinks []UplinkState, isRefresh bool) {
 		if current.Uplink != previous.Uplink {
 			change.uplinks = append(change.uplinks, current.Uplink)
 		}
-		for _, packet := range current.Copies {
-			change.copies = append(change.copies, streamValue[Copy]{current.SSRC, packet})
-		}
-		if current.Copies = nil; current.Progress != previous.Progress {
+		if current.Progress != previous.Progress {
 			change.progress = append(change.progress, streamValue[Progress]{current.SSRC, current.Progress})
 		}
 		if current.Measurements.needsSending(previous.Measurements, isRefresh) {
@@ -178,5 +175,5 @@ func (t *Transport) recordDownlinks(now time.Time, state State) {
 
 func (c *transportChange) isEmpty() bool {
 	return c.association == nil && c.signaling == nil && c.link == nil && c.update == nil &&
-		len(c.copies)+len(c.bindings)+len(c.uplinks)+len(c.progress)+len(c.measurements)+len(c.closedSSRCs)+len(c.positions) == 0
+		len(c.bindings)+len(c.uplinks)+len(c.progress)+len(c.measurements)+len(c.closedSSRCs)+len(c.positions) == 0
 }
