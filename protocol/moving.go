@@ -8,7 +8,8 @@ package protocol
 const CapabilityMovingTransport = "moving_transport"
 
 // CapabilityNomination accompanies CapabilityMovingTransport in the hello of a browser, which cannot choose a path itself.
-// The node's descriptions then lack a=ice-lite, and it nominates the pair to use.
+// The node's descriptions then lack a=ice-lite, it nominates the pair to use, and it makes each transport's first offer
+// and its ICE restarts, of which one follows every resume.
 const CapabilityNomination = "nomination"
 
 // Continuation is a standby's offer to continue the client's transport to the owner.

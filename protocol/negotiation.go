@@ -5,6 +5,8 @@ package protocol
 type Negotiation struct {
 	Reply *OfferReply `json:"reply,omitzero"`
 	Offer *Offer      `json:"offer,omitzero"`
+	// NeedsRestart asks a node that controls ICE for an offer with new ICE credentials. See CapabilityNomination.
+	NeedsRestart bool `json:"needs_restart,omitzero"`
 }
 
 // Offer is an SDP offer.

@@ -2,8 +2,8 @@ package forward
 
 import "github.com/wovenleaf/rsfu/internal/rtc/table"
 
-// ActivityHandler is told that a transport has received an authenticated packet after its handshake. relayURL is the node
-// through which its selected path leads, or empty. It must not block.
+// ActivityHandler is told that a transport has received an authenticated packet after its handshake, or that the browser has
+// answered the check of a passive one. relayURL is the node through which its selected path leads, or empty. It must not block.
 type ActivityHandler func(transportID uint64, relayURL string)
 
 // SetActivityHandler replaces the room's handler. A room without one reports nothing.
@@ -15,6 +15,10 @@ func (p *peer) reportActivity() {
 		return
 	}
 	p.nextActivityAt = p.router.now.Add(table.ActivityInterval)
+	p.callActivityHandler()
+}
+
+func (p *peer) callActivityHandler() {
 	if handle := p.router.room.activityHandler.Load(); handle != nil {
 		(*handle)(p.entry.ID, p.address.getRelayURL())
 	}

@@ -65,8 +65,9 @@ func (p *peer) receiveCheckResponse(d *datagram) error {
 		return nil // It may answer a check that was relayed.
 	}
 	if isBest {
-		if p.entry.IsPassive {
+		if p.entry.IsPassive && p.ice.controller.HasCurrentPair(d.source) {
 			p.session.RoundTripTime = min(roundTripTime, maxInitialRoundTrip)
+			p.callActivityHandler()
 		}
 		p.applyPathUpdate(d.source, p.path.ReceiveMedia(p.router.now, d.source, d.data))
 	}
@@ -92,7 +93,7 @@ func (r *router) sendDueChecks() {
 		if p.ice == nil || p.isClosed {
 			continue
 		}
-		nextAt := p.ice.controller.SendChecks(r.now, func(destination clientAddress, request []byte) { r.worker.sendDatagram(request, destination) })
+		nextAt := p.ice.controller.SendChecks(r.now, p.sendCheck)
 		if !nextAt.IsZero() && (schedule.nextAt.IsZero() || nextAt.Before(schedule.nextAt)) {
 			schedule.nextAt = nextAt
 		}
@@ -105,6 +106,14 @@ func (r *router) sendDueChecks() {
 		schedule.timer = time.AfterFunc(delay, r.room.scheduleWithNextRead)
 	} else {
 		schedule.timer.Reset(delay)
+	}
+}
+
+// sendCheck implements transport.CheckSender. Firefox closes its previous socket when a nomination arrives, so the media
+// does not wait for the response.
+func (p *peer) sendCheck(destination clientAddress, request []byte, isNewBest bool) {
+	if p.router.worker.sendDatagram(request, destination); isNewBest {
+		p.applyPathUpdate(destination, p.path.ReceiveMedia(p.router.now, destination, request))
 	}
 }
 

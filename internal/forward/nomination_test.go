@@ -19,8 +19,8 @@ const browserPassword = "browser password"
 
 // startPassiveEntry returns the entry of a standby, a socket that has sent it a check, and that check.
 func startPassiveEntry(t *testing.T, room *testRoom) (entry table.Transport, socket net.Conn, check []byte) {
-	entry = table.Transport{ID: 1, LocalUfrag: "node", LocalPassword: "node password", RemoteUfrag: "browser"}
-	entry.Move = table.Move{IsPassive: true, ControlsICE: true, RemotePassword: browserPassword, RelayTicket: "ticket", MoveCount: 1}
+	entry = table.Transport{ID: 1, LocalUfrag: "node", LocalPassword: "node password", RemoteUfrag: "browser", RemotePassword: browserPassword}
+	entry.Move = table.Move{IsPassive: true, ControlsICE: true, RelayTicket: "ticket", MoveCount: 1}
 	room.Update(table.Table{Transports: []table.Transport{entry}})
 	checker := transport.NewChecker(sdp.Endpoint{Ufrag: "browser"}, sdp.Endpoint{Ufrag: "node", Password: entry.LocalPassword}, 0)
 	check, err := checker.BuildRequest(time.Now())

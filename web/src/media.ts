@@ -126,11 +126,11 @@ export class MediaDriver {
       case "continueTransport":
         peer.setIceServers(effect.iceServers);
         peer.verifyPath().catch((error: unknown) => this.#failTransport(id, error));
-        return this.#reportOutput(id, negotiator.resumeNegotiation());
+        return this.#reportOutput(id, negotiator.resumeNegotiation(!effect.isControlled));
       case "restartIce":
         // Firefox gives up the previous path at a restart, and fails sooner than that path may recover.
-        if (isFirefox() && !peer.lacksCandidates() && !(peer.standbyPair.isControlled && peer.isConnected())) return;
-        return this.#reportOutput(id, negotiator.resumeNegotiation());
+        if (isFirefox() && !peer.lacksCandidates() && !(effect.isControlled && peer.isConnected())) return;
+        return this.#reportOutput(id, effect.isControlled ? negotiator.requestRemoteRestart() : negotiator.resumeNegotiation());
       case "setStandby":
         return peer.standbyPair.setStandby(effect.standby);
       case "moveTransport":

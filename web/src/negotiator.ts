@@ -76,6 +76,13 @@ export class Negotiator {
     });
   }
 
+  /** Asks the node to offer an ICE restart. Chromium would keep the controlling role after one of its own. */
+  requestRemoteRestart(): Promise<NegotiationOutput> {
+    return this.#enqueueOperation(() =>
+      Promise.resolve({ message: { needs_restart: true }, hasPendingOffer: this.#pending !== undefined }),
+    );
+  }
+
   /** Makes an offer although nothing has changed, for an endpoint that needs a new remote description. */
   requestOffer(): Promise<NegotiationOutput> {
     return this.#enqueueOperation(async () => {

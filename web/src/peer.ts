@@ -237,7 +237,9 @@ export class Peer implements SdpEndpoint {
   }
 
   async #applyLocalDescription({ type, sdp: createdSdp = "" }: RTCSessionDescriptionInit): Promise<string> {
+    // A node does not accept this attribute. Chromium would recreate its encoders, with a keyframe, for each offer that has it.
     const sdp = createdSdp
+      .replace(/^a=extmap-allow-mixed\r\n/gm, "")
       .split(SECTION_SEPARATOR)
       .map((section) => (this.#stereoParameters.get(readMid(section)) ? configureStereoDecoder(section) : section))
       .join(SECTION_SEPARATOR);

@@ -79,8 +79,9 @@ export class StandbyPair {
       return `a=${formatCandidate(protocol, `${ip} ${port}`, this.#activeRank, index)}\r\n`;
     });
     if (this.#acceptsLateCandidates) return rankedSdp.replace(END_PATTERN, "");
+    // Firefox checks in the order of the lines, and starts no check after a nomination.
     const standbyLines = this.#listStandby().map((candidate) => `a=${candidate}\r\n`);
-    return rankedSdp.replace(END_PATTERN, (end) => standbyLines.join("") + end);
+    return rankedSdp.replace(/^a=candidate:/m, (first) => standbyLines.join("") + first);
   }
 
   /**

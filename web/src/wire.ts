@@ -123,6 +123,7 @@ export interface RequestFields {
 export interface Negotiation {
   reply?: OfferReply;
   offer?: Offer;
+  needs_restart?: boolean;
 }
 
 export interface Ping {

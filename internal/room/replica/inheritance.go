@@ -24,9 +24,12 @@ type Inheritables struct{ Transports []table.Inheritable }
 
 // signalingHeader precedes the negotiation's snapshot in table.Move.Signaling.
 type signalingHeader struct {
-	Session    room.SecretHash
-	Generation uint64
-	MoveCount  uint32
+	Session     room.SecretHash
+	Generation  uint64
+	MoveCount   uint32
+	ControlsICE bool
+	// RelayTicket is padded with zero bytes.
+	RelayTicket [maxRelayTicketBytes]byte
 }
 
 // inheritance is a standby's copy of one of the owner's transports.
@@ -73,6 +76,7 @@ func updateInheritance(previous *inheritance, offered table.Inheritable, config 
 	}
 	next.negotiator, err = negotiation.Restore(negotiation.Config{
 		Role: negotiation.Impolite, Candidates: config.Endpoint.Candidates, FirstSSRC: new(offered.FirstSSRC + table.ReservedSSRCCount), Random: config.Random,
+		ControlsICE: next.header.ControlsICE,
 	}, offered.Signaling[headerLength:])
 	if err != nil {
 		return nil
@@ -81,14 +85,18 @@ func updateInheritance(previous *inheritance, offered table.Inheritable, config 
 }
 
 // encodeSignaling returns nil while the session's transport has an outstanding offer.
-func encodeSignaling(session *session) []byte {
+func encodeSignaling(session *session, endpoint MediaEndpoint) []byte {
 	t := session.transport
 	snapshot := t.negotiator.EncodeSnapshot()
 	if snapshot == nil {
 		return nil
 	}
-	header, _ := binary.Append(nil, binary.BigEndian, signalingHeader{Session: session.hash, Generation: t.generation, MoveCount: t.move.MoveCount})
-	return append(header, snapshot...)
+	header := signalingHeader{Session: session.hash, Generation: t.generation, MoveCount: t.move.MoveCount, ControlsICE: t.move.ControlsICE}
+	if header.ControlsICE {
+		copy(header.RelayTicket[:], endpoint.SignUfrag(relayTicketName))
+	}
+	encoded, _ := binary.Append(nil, binary.BigEndian, header)
+	return append(encoded, snapshot...)
 }
 
 // findInheritance returns the transport that could replace the session's link here, or nil.
@@ -110,6 +118,9 @@ func (i *inheritance) buildTransport(link *transport) *transport {
 	return &transport{
 		connection: link.connection + inheritedIDStep, generation: i.header.Generation, createdAt: link.createdAt, awaitedAt: link.awaitedAt,
 		negotiator: i.negotiator, codecs: link.codecs, usesAudioCopies: link.usesAudioCopies, hasConnected: true,
-		move: transportMove{Move: table.Move{MayMove: true, FirstSSRC: i.FirstSSRC, Inherits: i.ID, MoveCount: i.header.MoveCount + 1}},
+		move: transportMove{Move: table.Move{
+			MayMove: true, FirstSSRC: i.FirstSSRC, Inherits: i.ID, MoveCount: i.header.MoveCount + 1,
+			ControlsICE: i.header.ControlsICE, RelayTicket: string(bytes.TrimRight(i.header.RelayTicket[:], "\x00")),
+		}},
 	}
 }

@@ -68,6 +68,7 @@ type transportMove struct {
 	// movable is the last protocol.Ping.Movable, and continuedID the last id that the link's heartbeats have offered.
 	movable     protocol.TransportVersion
 	continuedID uint64
+	pathCheck   pathCheck
 	// heldOffer is the client's offer during a pause.
 	heldOffer *protocol.Offer
 
@@ -105,7 +106,7 @@ func (m *mover) findObstacle(sessions []*session, epoch int64) (reason string) {
 			return reasonNoCapability
 		case found == nil:
 			reason = reasonNoGrant
-		case !found.isConfirmedBy(link.move.movable) && reason == "":
+		case !found.isConfirmedBy(link.move.getMovable()) && reason == "":
 			reason = reasonUnconfirmed
 		}
 	}
@@ -178,7 +179,7 @@ func (r *Replica) moveTransports(epoch int64, mayYield bool) {
 	m.group++
 	r.addTransition(Transition{Kind: TransitionTransportsMoved})
 	for _, session := range r.sessions {
-		if found := m.inheritances.findInheritance(session, epoch); found != nil && found.isConfirmedBy(session.transport.move.movable) {
+		if found := m.inheritances.findInheritance(session, epoch); found != nil && found.isConfirmedBy(session.transport.move.getMovable()) {
 			r.inheritTransport(session, found)
 		} else if link := session.transport; link != nil {
 			link.move.Group, link.entry = m.group, nil
@@ -235,7 +236,7 @@ func (r *Replica) describeContinuation(session *session) *protocol.Continuation 
 	if found == nil {
 		return nil
 	}
-	continuation := &protocol.Continuation{TransportID: found.header.Generation}
+	continuation := &protocol.Continuation{TransportID: found.header.Generation, IsChecked: session.transport.move.pathCheck.isChecked}
 	for _, candidate := range r.config.Endpoint.Candidates {
 		continuation.Candidates = append(continuation.Candidates, candidate.String())
 	}
@@ -252,8 +253,12 @@ func (r *Replica) advanceMove(session *session) {
 		move.replaced, r.tableChanged = nil, true
 	}
 	var continuedID uint64
-	if found := r.mover.inheritances.findInheritance(session, r.position.Epoch); found != nil {
+	found := r.mover.inheritances.findInheritance(session, r.position.Epoch)
+	if found != nil {
 		continuedID = found.header.Generation
+	}
+	if move.pathCheck.update(r.uptime, found) && continuedID == move.continuedID {
+		r.sendHeartbeat(session, protocol.Heartbeat{})
 	}
 	if continuedID != move.continuedID {
 		if move.continuedID != 0 {
@@ -337,6 +342,6 @@ func (r *Replica) refreshSignaling(session *session) {
 	}
 	isStable, version := t.negotiator.PendingOfferID() == 0, t.negotiator.GetServerVersion()
 	if isStable != (t.move.Signaling != nil) || isStable && version != t.move.signalingVersion {
-		t.move.Signaling, t.move.signalingVersion = encodeSignaling(session), version
+		t.move.Signaling, t.move.signalingVersion = encodeSignaling(session, r.config.Endpoint), version
 	}
 }

@@ -30,6 +30,7 @@ func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOf
 			r.sendPaused(session)
 		}
 		r.sendLayers(session)
+		session.transport.negotiator.RequestRestart()
 		if session.transport.move.isUnconfirmed() {
 			r.sendMove(session)
 		} else {
@@ -123,13 +124,14 @@ func (r *Replica) sendOfferIfDue(session *session) {
 }
 
 // offerIdleSectionIfDue connects the transport of a subscriber that has no track to receive, so that the first
-// track does not wait for ICE and DTLS.
+// track does not wait for ICE and DTLS. A client whose ICE the node controls waits for the first offer, and gets it at once.
 func (r *Replica) offerIdleSectionIfDue(session *session) {
-	negotiator := session.transport.negotiator
-	if _, negotiated := negotiator.Remote(); negotiated || r.uptime-session.transport.createdAt < idleOfferDelay {
+	t := session.transport
+	isAwaited := t.move.ControlsICE && !t.needsOffer
+	if _, negotiated := t.negotiator.Remote(); negotiated || !isAwaited && r.uptime-t.createdAt < idleOfferDelay {
 		return
 	}
-	if participant, _ := r.state.FindParticipant(session.identity); participant.AutoSubscribe || len(participant.Exceptions) > 0 {
-		r.applyNegotiation(session, negotiator.OfferIdleSection())
+	if participant, _ := r.state.FindParticipant(session.identity); isAwaited || participant.AutoSubscribe || len(participant.Exceptions) > 0 {
+		r.applyNegotiation(session, t.negotiator.OfferIdleSection())
 	}
 }

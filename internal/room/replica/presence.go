@@ -20,6 +20,7 @@ type MediaReceived struct {
 // applyTo restarts the resume window. A browser keeps sending media while its page is blocked and cannot signal.
 func (input MediaReceived) applyTo(r *Replica) {
 	for _, session := range r.sessions {
+		r.recordPathCheck(session, input.TransportID)
 		if session.transport != nil && uint64(session.transport.connection) == input.TransportID {
 			session.mediaReceivedAt, session.absentFor, session.mediaSilentFor = r.uptime, 0, 0
 			r.awaited.heardID = r.awaited.id

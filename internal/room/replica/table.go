@@ -40,7 +40,7 @@ func (t *transport) buildEmptyEntry() *table.Transport {
 	local := t.negotiator.Local()
 	return &table.Transport{
 		ID: uint64(t.connection), Resumed: t.resumed, Move: t.move.Move,
-		LocalUfrag: local.Ufrag, LocalPassword: local.Password, RemoteUfrag: remote.Ufrag, RemoteFingerprint: remote.Fingerprint,
+		LocalUfrag: local.Ufrag, LocalPassword: local.Password, RemoteUfrag: remote.Ufrag, RemotePassword: remote.Password, RemoteFingerprint: remote.Fingerprint,
 		PreviousCredentials: t.negotiator.GetPreviousCredentials(), InheritedLimit: t.inheritedLimit, UsesAudioCopies: t.usesAudioCopies,
 	}
 }

@@ -82,7 +82,8 @@ func (r *Replica) replaceTransport(session *session, attach Attach, resumed bool
 	// A relay forwards by the ufrag, which names this node.
 	if move.MayMove = r.config.MovesTransports && attach.Hello.HasCapability(protocol.CapabilityMovingTransport) && config.SignUfrag == nil; move.MayMove {
 		move.FirstSSRC = r.config.Random.Uint32()
-		config.FirstSSRC = new(move.FirstSSRC + table.ReservedSSRCCount)
+		move.ControlsICE = attach.Hello.HasCapability(protocol.CapabilityNomination)
+		config.FirstSSRC, config.ControlsICE = new(move.FirstSSRC+table.ReservedSSRCCount), move.ControlsICE
 	}
 	session.transport = &transport{
 		move:       move,

@@ -36,7 +36,7 @@ type Negotiator struct {
 	sessionID uint64
 	// These counters are not restored by a rollback.
 	version, lastOfferID, nextMid uint64
-	isPaused                      bool
+	isPaused, needsRestart        bool
 	// remoteVersion is the session version of the peer's last applied description.
 	remoteVersion uint64
 	// allocatedCount is how many SSRCs of Config.FirstSSRC's block have been used. expiredSSRCs are those of RenewSSRCs.
@@ -104,6 +104,9 @@ func (n *Negotiator) receiveMessage(message protocol.Negotiation) (Output, error
 			return Output{}, fmt.Errorf("offer %d: %w", message.Offer.ID, err)
 		}
 		n.lastReply = reply
+	}
+	if message.NeedsRestart {
+		n.RequestRestart()
 	}
 	output.setMessage(reply, n.createOfferIfNeeded(&output))
 	return output, nil

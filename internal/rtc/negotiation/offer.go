@@ -30,7 +30,10 @@ func (n *Negotiator) createOfferIfNeeded(output *Output) *protocol.Offer {
 		return nil
 	}
 	sections := n.planSections()
-	if slices.Equal(sections, n.sections) {
+	if n.needsRestart {
+		n.needsRestart, output.StreamsChanged = false, true
+		n.renewCredentials()
+	} else if slices.Equal(sections, n.sections) {
 		n.intent.dirty = false
 		return nil
 	}

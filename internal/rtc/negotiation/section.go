@@ -93,7 +93,7 @@ func (n *Negotiator) marshalDescription(operation Operation, sections []section)
 		BundleTag: n.bundleTag,
 		Endpoint:  n.local,
 		Setup:     n.chooseSetup(operation),
-		ICELite:   n.config.Role == Impolite,
+		ICELite:   n.config.Role == Impolite && !n.config.ControlsICE,
 		Sections:  make([]sdp.Section, len(sections)),
 	}
 	for index, s := range sections {

@@ -28,6 +28,20 @@ func (n *Negotiator) generateCredentials() {
 	n.local.Password = generateCredential(n.config.Random, passwordLength)
 }
 
+func (n *Negotiator) renewCredentials() {
+	retained := n.previousCredentials[:min(len(n.previousCredentials), maxPreviousCredentialCount-1)]
+	n.previousCredentials = append([]table.Credentials{{Ufrag: n.local.Ufrag, Password: n.local.Password}}, retained...)
+	n.generateCredentials()
+}
+
+// RequestRestart makes the next offer necessary, and gives it new ICE credentials. It does nothing unless Config.ControlsICE
+// is set and ICE has started.
+func (n *Negotiator) RequestRestart() {
+	if _, isStarted := n.Remote(); isStarted && n.config.ControlsICE {
+		n.needsRestart, n.intent.dirty = true, true
+	}
+}
+
 func generateCredential(random *rand.Rand, length int) string {
 	credential := make([]byte, length)
 	for index := range credential {
@@ -85,9 +99,7 @@ func (n *Negotiator) applyTransport(operation Operation, remote sdp.Description,
 	n.remote = remote.Endpoint
 	credentialsChanged := previous.Ufrag != n.remote.Ufrag || previous.Password != n.remote.Password
 	if credentialsChanged && known && operation == RemoteOffer {
-		retained := n.previousCredentials[:min(len(n.previousCredentials), maxPreviousCredentialCount-1)]
-		n.previousCredentials = append([]table.Credentials{{Ufrag: n.local.Ufrag, Password: n.local.Password}}, retained...)
-		n.generateCredentials()
+		n.renewCredentials()
 	}
 	if credentialsChanged || !slices.Equal(previous.Candidates, n.remote.Candidates) {
 		output.StreamsChanged = true

@@ -72,6 +72,8 @@ type Config struct {
 	SignUfrag func(ufrag string) string
 	// FirstSSRC, if set, makes the local SSRCs consecutive from that one.
 	FirstSSRC *uint32
+	// ControlsICE makes the server a full ICE agent instead of an ICE-lite one.
+	ControlsICE bool
 	// Random generates the ICE credentials, the SSRCs and the SDP session id. Outside tests its
 	// source must be unpredictable, such as a securely seeded rand.ChaCha8.
 	Random *rand.Rand

@@ -19,10 +19,8 @@ type Move struct {
 	IsPassive bool
 	// MoveCount is how many replicas have had the transport before this one.
 	MoveCount uint32
-	// ControlsICE makes the node the controlling ICE agent, which lets it move a browser's transport by a nomination. Its
-	// checks need RemotePassword.
-	ControlsICE    bool
-	RemotePassword string
+	// ControlsICE makes the node the controlling ICE agent, which lets it move a browser's transport by a nomination.
+	ControlsICE bool
 	// RelayTicket is a ufrag that the replica which has the transport has signed. A passive entry with ControlsICE relays
 	// there what the browser sends, because a browser may select the standby's pair by itself.
 	RelayTicket string

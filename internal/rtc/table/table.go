@@ -42,7 +42,8 @@ type Transport struct {
 	LocalPassword string
 	// PreviousCredentials are the local ones that ICE restarts have replaced. Checks may still use them.
 	PreviousCredentials []Credentials
-	RemoteUfrag         string
+	// RemotePassword is used only with ControlsICE.
+	RemoteUfrag, RemotePassword string
 	// RemoteFingerprint has the form of the SDP attribute: "sha-256 AB:CD:...".
 	RemoteFingerprint string
 	// Resumed tells that the client had its first downlinks at the room's previous owner and has

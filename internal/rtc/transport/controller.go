@@ -3,6 +3,7 @@ package transport
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
@@ -62,15 +63,17 @@ type ControllerConfig struct {
 }
 
 type candidatePair[Address comparable] struct {
-	address                Address
-	localUfrag             string
+	address    Address
+	localUfrag string
+	// remote has no password, and the pair no generation, until its ufrags have been the current ones.
 	remote                 table.Credentials
 	generation, preference uint32
 	// checker is nil until the next check is built.
 	checker *Checker
 	// receivedAt is the time of the last check or response, and unansweredSince that of the first check since the last response.
 	receivedAt, unansweredSince time.Time
-	hasResponded                bool
+	// isNew lasts until the first check.
+	isNew, hasResponded bool
 	// nextCheckAt is zero once a nomination has been answered.
 	nextCheckAt   time.Time
 	checkInterval time.Duration
@@ -91,34 +94,49 @@ func (c *Controller[Address]) Configure(now time.Time, config ControllerConfig) 
 	if config.LocalUfrag != c.config.LocalUfrag || config.Remote != c.config.Remote {
 		c.generation = min(c.generation+1, maxGeneration)
 	}
-	if config.IsPassive != c.config.IsPassive || config.MoveCount != c.config.MoveCount {
-		for i := range c.pairs {
-			c.pairs[i].checker = nil
-			c.pairs[i].startChecks(now)
+	hasRoleChanged := config.IsPassive != c.config.IsPassive || config.MoveCount != c.config.MoveCount
+	c.config = config
+	for i := range c.pairs {
+		if pair := &c.pairs[i]; pair.remote.Password == "" {
+			c.startPairIfCurrent(now, pair)
+		} else if hasRoleChanged {
+			pair.checker = nil
+			pair.startChecks(now)
 		}
 	}
-	c.config = config
 }
 
 // ReceiveCheck takes a check from source that Path has accepted. A check that claims the controlling role is nominated again,
 // with the highest tie-breaker, which resolves the conflict without the round trip of an error response.
 func (c *Controller[Address]) ReceiveCheck(now time.Time, source Address, route Route, check Check) {
-	i := c.findPair(source)
-	isCurrent := string(check.username) == c.config.LocalUfrag+":"+c.config.Remote.Ufrag
-	if isCurrent && (i < 0 || c.pairs[i].localUfrag != c.config.LocalUfrag || c.pairs[i].remote != c.config.Remote) {
-		costIndex, _ := slices.BinarySearch(networkCostLimits, check.networkCost)
-		added := candidatePair[Address]{
-			address: source, localUfrag: c.config.LocalUfrag, remote: c.config.Remote, generation: c.generation,
-			preference: uint32(int(route)*(len(networkCostLimits)+1) + len(networkCostLimits) - costIndex + 1), receivedAt: now,
-		}
-		added.startChecks(now)
-		c.RemoveAddress(source)
-		c.pairs = appendBounded(c.pairs, added, maxAddressCount)
-	} else if i >= 0 {
+	localUfrag, remoteUfrag, _ := strings.Cut(string(check.username), ":")
+	if i := c.findPair(source); i >= 0 && c.pairs[i].localUfrag == localUfrag && c.pairs[i].remote.Ufrag == remoteUfrag {
 		pair := &c.pairs[i]
-		if pair.receivedAt = now; check.isControlling && isCurrent && pair.nextCheckAt.IsZero() {
+		if pair.receivedAt = now; check.isControlling && c.isCurrent(pair) && pair.nextCheckAt.IsZero() {
 			pair.startChecks(now)
 		}
+	} else if localUfrag == c.config.LocalUfrag {
+		costIndex, _ := slices.BinarySearch(networkCostLimits, check.networkCost)
+		added := candidatePair[Address]{
+			address: source, localUfrag: localUfrag, remote: table.Credentials{Ufrag: remoteUfrag}, receivedAt: now,
+			preference: uint32(int(route)*(len(networkCostLimits)+1) + len(networkCostLimits) - costIndex + 1),
+		}
+		c.startPairIfCurrent(now, &added)
+		c.RemoveAddress(source)
+		c.pairs = appendBounded(c.pairs, added, maxAddressCount)
+	}
+}
+
+func (c *Controller[Address]) isCurrent(pair *candidatePair[Address]) bool {
+	return pair.localUfrag == c.config.LocalUfrag && pair.remote.Ufrag == c.config.Remote.Ufrag
+}
+
+// startPairIfCurrent takes a pair without a password. A check can overtake the answer with that password, and Firefox
+// does not repeat one that has had a response.
+func (c *Controller[Address]) startPairIfCurrent(now time.Time, pair *candidatePair[Address]) {
+	if c.isCurrent(pair) {
+		pair.remote, pair.generation, pair.isNew = c.config.Remote, c.generation, true
+		pair.startChecks(now)
 	}
 }
 
@@ -150,6 +168,12 @@ func (c *Controller[Address]) ReceiveResponse(now time.Time, source Address, dat
 	return roundTripTime, c.findBestPair(now) == pair, nil
 }
 
+// HasCurrentPair reports whether address has checked with the current credentials. A browser gives up the other pairs.
+func (c *Controller[Address]) HasCurrentPair(address Address) bool {
+	i := c.findPair(address)
+	return i >= 0 && c.isCurrent(&c.pairs[i])
+}
+
 // findBestPair returns the first working pair with the highest rank, or nil.
 func (c *Controller[Address]) findBestPair(now time.Time) (best *candidatePair[Address]) {
 	for i := range c.pairs {
@@ -160,9 +184,12 @@ func (c *Controller[Address]) findBestPair(now time.Time) (best *candidatePair[A
 	return best
 }
 
-// SendChecks passes each check that is due to send, which must not retain it. It returns when to call it again, or the
+// CheckSender sends request, and must not retain it. isNewBest tells that it is the first one of a pair that outranks all others.
+type CheckSender[Address comparable] func(destination Address, request []byte, isNewBest bool)
+
+// SendChecks passes each check that is due to send. It returns when to call it again, or the
 // zero time if only another call can make a check due.
-func (c *Controller[Address]) SendChecks(now time.Time, send func(destination Address, request []byte)) (nextAt time.Time) {
+func (c *Controller[Address]) SendChecks(now time.Time, send CheckSender[Address]) (nextAt time.Time) {
 	c.pairs = slices.DeleteFunc(c.pairs, func(pair candidatePair[Address]) bool {
 		return !pair.nextCheckAt.IsZero() && now.Sub(pair.receivedAt) >= pairTimeout
 	})
@@ -186,7 +213,7 @@ func (c *Controller[Address]) SendChecks(now time.Time, send func(destination Ad
 	return nextAt
 }
 
-func (c *Controller[Address]) sendCheck(now time.Time, pair *candidatePair[Address], send func(Address, []byte)) {
+func (c *Controller[Address]) sendCheck(now time.Time, pair *candidatePair[Address], send CheckSender[Address]) {
 	if pair.checker == nil {
 		nomination := min(c.config.MoveCount, maxMoveCount)<<(generationBits+preferenceBits) | pair.getRank()
 		if c.config.IsPassive {
@@ -196,9 +223,11 @@ func (c *Controller[Address]) sendCheck(now time.Time, pair *candidatePair[Addre
 	}
 	// Only ufrags that exceed the size of a USERNAME fail, and a browser's own checks could not carry those.
 	if request, err := pair.checker.BuildRequest(now); err == nil {
-		send(pair.address, request)
+		send(pair.address, request, pair.isNew && !slices.ContainsFunc(c.pairs, func(other candidatePair[Address]) bool {
+			return other.getRank() > pair.getRank() || other.getRank() == pair.getRank() && !other.isNew
+		}))
 	}
-	if pair.unansweredSince.IsZero() {
+	if pair.isNew = false; pair.unansweredSince.IsZero() {
 		pair.unansweredSince = now
 	}
 }

@@ -47,7 +47,7 @@ func (h *controllerHarness) runFor(duration time.Duration) {
 	for end := h.now.Add(duration); h.now.Before(end); {
 		responses := map[netip.AddrPort][]byte{}
 		var destinations []netip.AddrPort
-		nextAt := h.controller.SendChecks(h.now, func(destination netip.AddrPort, request []byte) {
+		nextAt := h.controller.SendChecks(h.now, func(destination netip.AddrPort, request []byte, _ bool) {
 			responses[destination], destinations = h.answerCheck(destination, request), append(destinations, destination)
 		})
 		for _, source := range destinations {
@@ -148,4 +148,25 @@ func TestPassiveControllerKeepsTheBestPairAndOutranksThePreviousNode(t *testing.
 	h.runFor(time.Millisecond)
 	require.Greater(t, h.nominations[cellular], previous.nominations[wifi])
 	require.Greater(t, h.nominations[wifi], h.nominations[cellular])
+}
+
+func TestControllerNominatesAPairWhoseCheckHasOvertakenTheAnswer(t *testing.T) {
+	h := newControllerHarness(t, false)
+	h.deliverCheck(1, UDPRoute, Check{})
+	h.runFor(time.Second)
+	h.config.LocalUfrag = "node2"
+	h.controller.Configure(h.now, h.config)
+	for port := range uint16(2) {
+		h.deliverCheck(2+port, UDPRoute, Check{username: []byte("node2:browser2")})
+	}
+	h.runFor(time.Second)
+	require.Empty(t, h.checkCounts)
+
+	h.config.Remote.Ufrag = "browser2"
+	h.controller.Configure(h.now, h.config)
+	isNewBestByPort := map[uint16]bool{}
+	h.controller.SendChecks(h.now, func(destination netip.AddrPort, _ []byte, isNewBest bool) {
+		isNewBestByPort[destination.Port()] = isNewBest
+	})
+	require.Equal(t, map[uint16]bool{2: true, 3: false}, isNewBestByPort)
 }

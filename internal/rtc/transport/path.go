@@ -99,8 +99,8 @@ func (p *Path[Address]) ReceiveCheck(now time.Time, source Address, check Check)
 	return PathUpdate[Address]{Accepted: true, Moved: isMoved, Evicted: evicted}
 }
 
-// ReceiveMedia records an authenticated SRTP or SRTCP datagram that is the newest of its SSRC, or a Controller's response
-// from its best pair.
+// ReceiveMedia records an authenticated SRTP or SRTCP datagram that is the newest of its SSRC, or a STUN message on
+// a Controller's best pair.
 func (p *Path[Address]) ReceiveMedia(now time.Time, source Address, datagram []byte) PathUpdate[Address] {
 	sender, evicted := p.addAddress(source, p.selected.nomination)
 	return PathUpdate[Address]{Accepted: true, Moved: p.receivePacket(now, sender, datagram, true), Evicted: evicted}

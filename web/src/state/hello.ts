@@ -21,6 +21,7 @@ import { restartPreferences } from "./layers.js";
 import { getRoomName, handleFinalError, isJoinCanceled } from "./leave.js";
 import { closeConnection, closeLink } from "./link.js";
 import type { Attempt, Client, OpenLink } from "./model.js";
+import { closeIfContinued } from "./move.js";
 import { acceptOwner } from "./primary.js";
 import { handleRefusal, isWrongClusterRefusal } from "./refusal.js";
 import { failAttempt, followRedirect, isAwaitingPromotion, postponeSearch } from "./search.js";
@@ -71,7 +72,8 @@ function buildHello(client: Client, opened: Attempt): Hello {
 
 function buildResume(client: Client, { isPassive, url }: Attempt): Hello["resume"] {
   // A URL without a link may be a load balancer's, which leads to the owner after a redirect at most.
-  const kept = client.links.get(url) ?? client.ownerLink;
+  // A standby may have an earlier state of a transport that has moved.
+  const kept = client.links.get(url) ?? (isPassive && client.ownerLink?.movesTransports ? undefined : client.ownerLink);
   const requests = isPassive ? [] : client.requests.listForHello();
   return { room: getRoomName(client), sequence: client.roster.sequence, transport_id: kept?.transport.id, requests };
 }
@@ -83,6 +85,7 @@ export function handleAttemptMessage(client: Client, attempt: Attempt, message: 
   if (welcome && canAcceptWelcome(client, attempt, epoch, welcome)) {
     acceptWelcome(client, attempt, epoch, welcome);
   } else if (welcome ?? attempt.isPassive) {
+    if (welcome) closeIfContinued(client, epoch, welcome);
     failAttempt(client, attempt);
   } else if (error) {
     handleAttemptError(client, attempt, error);
@@ -120,7 +123,7 @@ function acceptWelcome(client: Client, welcomed: Attempt, epoch: number, welcome
   const link = attachLink(client, welcomed, welcome, iceServers);
   if (epoch === 0) handleActivation(client, link, welcome.activation);
   else acceptOwner(client, link, epoch, welcome, welcomed.lastSentId);
-  if (welcome.transport_id !== welcomed.generation) continueTransport(client, link.transport, iceServers);
+  if (welcome.transport_id !== welcomed.generation) continueTransport(client, link, iceServers);
 }
 
 /** Gives the connection of `welcomed` to the link to the node that sent `welcome`. */
@@ -130,6 +133,7 @@ function attachLink(client: Client, { generation }: Attempt, welcome: Welcome, i
   const existing = links.get(node.url);
   if (existing?.transport.id === transportId) closeConnection(client, existing);
   else if (existing) closeLink(client, existing);
+  const movesTransports = client.config.movesTransport && welcome.capabilities?.includes(CAPABILITY_MOVING_TRANSPORT);
   const link = links.get(node.url) ?? {
     node,
     transport: openTransport(client, transportId, iceServers),
@@ -137,7 +141,6 @@ function attachLink(client: Client, { generation }: Attempt, welcome: Welcome, i
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const takesAudioCopies = welcome.capabilities?.includes(CAPABILITY_AUDIO_COPIES);
-  const movesTransports = client.config.movesTransport && welcome.capabilities?.includes(CAPABILITY_MOVING_TRANSPORT);
   const attached = Object.assign(link, { takesAudioCopies, movesTransports, connection, paused: undefined, usedAt: uptime });
   links.set(node.url, attached);
   restartPreferences(client, attached);

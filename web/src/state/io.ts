@@ -71,8 +71,9 @@ export type MediaEffect =
   | { type: "openTransport"; transportId: number; iceServers: RTCIceServer[] }
   | { type: "setIntent"; transportId: number; tracks: TrackInfo[] }
   | { type: "negotiate"; transportId: number; message: Negotiation }
-  | { type: "restartIce"; transportId: number }
-  | { type: "continueTransport"; transportId: number; iceServers: RTCIceServer[] }
+  | { type: "restartIce"; transportId: number; isControlled?: boolean }
+  // The node of a controlled transport offers the ICE restart.
+  | { type: "continueTransport"; transportId: number; iceServers: RTCIceServer[]; isControlled?: boolean }
   | { type: "setStandby"; transportId: number; standby: StandbyReport }
   // The standby has continued the transport. The last reply and the outstanding offer must be sent again.
   | { type: "moveTransport"; transportId: number; isRepeated: boolean }

@@ -1,6 +1,6 @@
 /** Lets the standby continue the owner's transport. Its link then takes that transport in place of its own. */
 
-import type { Ballot, Negotiation, TransportVersion } from "../protocol.js";
+import type { Ballot, Negotiation, TransportVersion, Welcome } from "../protocol.js";
 import { closeLink, findLink, findLinkByTransport, isOpen, sendOnLink } from "./link.js";
 import type { Client, Link, OpenLink, Transport } from "./model.js";
 import { getExpectedStandbyUrl } from "./standby.js";
@@ -53,11 +53,22 @@ export function handleMove(client: Client, link: OpenLink, move: TransportVersio
     client.effects.push({ media: { type: "closeTransport", transportId: link.transport.id } });
     Object.assign(link, { transport, layers: source.layers, paused: source.paused });
     source.transport = { ...transport, id: NO_TRANSPORT_ID, isReady: false, hasPendingOffer: false, standbyKey: undefined };
+    link.connection.continuation = undefined;
     client.activeLink = link;
   }
   Object.assign(transport, { offeredAt: client.uptime, disconnectedAt: undefined, standbyKey: undefined });
   sendOnLink(client, link, { moved: move });
   client.effects.push({ media: { type: "moveTransport", transportId: transport.id, isRepeated: source === link } });
+}
+
+/**
+ * Takes a refused welcome. Its sender may have continued the transport to the owner after the client had closed their link.
+ * The next hello then asks for a new transport.
+ */
+export function closeIfContinued(client: Client, epoch: number, welcome: Welcome): void {
+  const link = findLinkByTransport(client, welcome.transport_id);
+  const isCurrent = Math.max(epoch, welcome.activation?.epoch ?? 0) >= client.epoch;
+  if (isCurrent && link?.movesTransports && link.node.url !== welcome.node.url) closeLink(client, link);
 }
 
 /** Keeps a link without a transport only for the owner's events, while another link carries the media. */

@@ -21,12 +21,13 @@ export function openTransport({ effects, uptime }: Client, id: number, iceServer
 }
 
 /** Repeats what may have been lost with the previous connection, and restarts ICE in case the address has changed. */
-export function continueTransport(client: Client, transport: Transport, iceServers: RTCIceServer[]): void {
+export function continueTransport(client: Client, link: OpenLink, iceServers: RTCIceServer[]): void {
+  const { transport, movesTransports: isControlled } = link;
   transport.offeredAt = client.uptime;
   transport.disconnectedAt = undefined;
   // The driver verifies the path. A resume without an outage keeps the state meanwhile.
   if (client.state !== "connected") transport.isReady = false;
-  client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
+  client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers, isControlled } });
 }
 
 export function listIntendedTracks(client: Client): TrackInfo[] {
@@ -73,7 +74,8 @@ export function advanceNegotiation(client: Client, link: OpenLink): void {
   ) {
     return closeLink(client, link);
   }
-  updateIntent(client, transport);
+  // If its first description is an offer, Chromium takes the controlling ICE role again with every later one.
+  if (!link.movesTransports || transport.version !== undefined) updateIntent(client, transport);
   restartIceIfDisconnected(client, link);
   // A transport without media stays ready during its first handshake, which is not a reconnect.
   transport.isReady ||= !hasMedia(client);
@@ -83,11 +85,11 @@ export function advanceNegotiation(client: Client, link: OpenLink): void {
  * Restarts ICE once for each `disconnected`, because `failed` follows only after 10 s or more. It waits for a later
  * message on the connection: during an outage or a stall of the node, the offer would time out and close the link.
  */
-function restartIceIfDisconnected(client: Client, { connection, transport }: OpenLink): void {
+function restartIceIfDisconnected(client: Client, { connection, transport, movesTransports: isControlled }: OpenLink): void {
   if (transport.hasPendingOffer) return;
   if (connection.receivedAt <= (transport.disconnectedAt ?? Infinity)) return;
   transport.disconnectedAt = undefined;
-  client.effects.push({ media: { type: "restartIce", transportId: transport.id } });
+  client.effects.push({ media: { type: "restartIce", transportId: transport.id, isControlled } });
 }
 
 /** Reports whether the session may have a track to send or receive. */

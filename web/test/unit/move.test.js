@@ -61,8 +61,10 @@ test("the standby learns the version of the owner's transport, which gets the st
 
 test("a move keeps the sending transport and the state, and closes the previous link only after the new owner's welcome", () => {
   const [client] = createLinkedClient();
+  receiveMessage(client, STANDBY, { heartbeat: { continues: CONTINUES } });
   const effects = receiveMessage(client, STANDBY, { move: MOVE });
   assert.deepEqual(listSent(effects, "moved"), [[STANDBY, MOVE]]);
+  assert.deepEqual(listMediaEffects(effects, "setStandby"), []);
   assert.deepEqual(
     listMediaEffects(receiveMessage(client, OWNER, { epoch: 10, negotiation: { offer: { id: 2, sdp: "" } } }), "negotiate"),
     [],

@@ -73,6 +73,7 @@ test("Firefox gets the standby with an ICE restart, which it repeats with backof
   assert.deepEqual(pair.pollAction(0), { needsRestart: true });
   const sdp = pair.rewriteDescription(buildDescription("second"));
   assert.ok(readPriorities(sdp)[STANDBY] > readPriorities(sdp)[OWNER] && sdp.endsWith("a=end-of-candidates\r\n"));
+  assert.deepEqual(Object.keys(readPriorities(sdp)), [STANDBY, OWNER]);
   assert.deepEqual(listRestartTimes(pair, 0, 60_000), [4000, 12_000, 28_000, 60_000]);
   pair.setStandby({ ...REPORT, isChecked: true });
   assert.deepEqual(listRestartTimes(pair, 61_000, 600_000), []);

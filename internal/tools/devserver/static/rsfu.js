@@ -461,6 +461,12 @@ var Negotiator = class {
       return this.#buildOutput(this.#lastReply, this.#pending?.offer ?? await this.#createOfferIfNeeded());
     });
   }
+  /** Asks the node to offer an ICE restart. Chromium would keep the controlling role after one of its own. */
+  requestRemoteRestart() {
+    return this.#enqueueOperation(
+      () => Promise.resolve({ message: { needs_restart: true }, hasPendingOffer: this.#pending !== void 0 })
+    );
+  }
   /** Makes an offer although nothing has changed, for an endpoint that needs a new remote description. */
   requestOffer() {
     return this.#enqueueOperation(async () => {
@@ -673,7 +679,7 @@ var StandbyPair = class {
     if (this.#acceptsLateCandidates) return rankedSdp.replace(END_PATTERN, "");
     const standbyLines = this.#listStandby().map((candidate) => `a=${candidate}\r
 `);
-    return rankedSdp.replace(END_PATTERN, (end) => standbyLines.join("") + end);
+    return rankedSdp.replace(/^a=candidate:/m, (first) => standbyLines.join("") + first);
   }
   /**
    * Is called regularly while the transport is connected and has no pending offer. `selectedPriority` is that of the
@@ -1102,7 +1108,7 @@ var Peer = class {
     return this.#connection.setRemoteDescription({ type, sdp });
   }
   async #applyLocalDescription({ type, sdp: createdSdp = "" }) {
-    const sdp = createdSdp.split(SECTION_SEPARATOR).map((section) => this.#stereoParameters.get(readMid(section)) ? configureStereoDecoder(section) : section).join(SECTION_SEPARATOR);
+    const sdp = createdSdp.replace(/^a=extmap-allow-mixed\r\n/gm, "").split(SECTION_SEPARATOR).map((section) => this.#stereoParameters.get(readMid(section)) ? configureStereoDecoder(section) : section).join(SECTION_SEPARATOR);
     await this.#connection.setLocalDescription({ type, sdp });
     this.#watchdog.watchGathering(this.#connection, sdp);
     return sdp;
@@ -1307,10 +1313,10 @@ var MediaDriver = class {
       case "continueTransport":
         peer.setIceServers(effect.iceServers);
         peer.verifyPath().catch((error) => this.#failTransport(id, error));
-        return this.#reportOutput(id, negotiator.resumeNegotiation());
+        return this.#reportOutput(id, negotiator.resumeNegotiation(!effect.isControlled));
       case "restartIce":
-        if (isFirefox() && !peer.lacksCandidates() && !(peer.standbyPair.isControlled && peer.isConnected())) return;
-        return this.#reportOutput(id, negotiator.resumeNegotiation());
+        if (isFirefox() && !peer.lacksCandidates() && !(effect.isControlled && peer.isConnected())) return;
+        return this.#reportOutput(id, effect.isControlled ? negotiator.requestRemoteRestart() : negotiator.resumeNegotiation());
       case "setStandby":
         return peer.standbyPair.setStandby(effect.standby);
       case "moveTransport":
@@ -1676,11 +1682,17 @@ function handleMove(client, link, move) {
     client.effects.push({ media: { type: "closeTransport", transportId: link.transport.id } });
     Object.assign(link, { transport, layers: source.layers, paused: source.paused });
     source.transport = { ...transport, id: NO_TRANSPORT_ID, isReady: false, hasPendingOffer: false, standbyKey: void 0 };
+    link.connection.continuation = void 0;
     client.activeLink = link;
   }
   Object.assign(transport, { offeredAt: client.uptime, disconnectedAt: void 0, standbyKey: void 0 });
   sendOnLink(client, link, { moved: move });
   client.effects.push({ media: { type: "moveTransport", transportId: transport.id, isRepeated: source === link } });
+}
+function closeIfContinued(client, epoch, welcome) {
+  const link = findLinkByTransport(client, welcome.transport_id);
+  const isCurrent = Math.max(epoch, welcome.activation?.epoch ?? 0) >= client.epoch;
+  if (isCurrent && link?.movesTransports && link.node.url !== welcome.node.url) closeLink(client, link);
 }
 function closeLinkWithoutTransport(client, link) {
   const hasMediaLink = findLink(client, (other) => other === client.activeLink && isOpen(other)) !== void 0;
@@ -2451,11 +2463,12 @@ function openTransport({ effects, uptime }, id, iceServers) {
   effects.push({ media: { type: "openTransport", transportId: id, iceServers } });
   return { id, isReady: false, hasPendingOffer: false, hasUplinks: false, offeredAt: uptime, stableAt: uptime };
 }
-function continueTransport(client, transport, iceServers) {
+function continueTransport(client, link, iceServers) {
+  const { transport, movesTransports: isControlled } = link;
   transport.offeredAt = client.uptime;
   transport.disconnectedAt = void 0;
   if (client.state !== "connected") transport.isReady = false;
-  client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers } });
+  client.effects.push({ media: { type: "continueTransport", transportId: transport.id, iceServers, isControlled } });
 }
 function listIntendedTracks(client) {
   const { requests, roster, welcome } = client;
@@ -2490,15 +2503,15 @@ function advanceNegotiation(client, link) {
   if (transport.hasPendingOffer && !transport.hasQueuedMessage && connection.receivedAt - transport.offeredAt >= NEGOTIATION_TIMEOUT_MS) {
     return closeLink(client, link);
   }
-  updateIntent(client, transport);
+  if (!link.movesTransports || transport.version !== void 0) updateIntent(client, transport);
   restartIceIfDisconnected(client, link);
   transport.isReady ||= !hasMedia(client);
 }
-function restartIceIfDisconnected(client, { connection, transport }) {
+function restartIceIfDisconnected(client, { connection, transport, movesTransports: isControlled }) {
   if (transport.hasPendingOffer) return;
   if (connection.receivedAt <= (transport.disconnectedAt ?? Infinity)) return;
   transport.disconnectedAt = void 0;
-  client.effects.push({ media: { type: "restartIce", transportId: transport.id } });
+  client.effects.push({ media: { type: "restartIce", transportId: transport.id, isControlled } });
 }
 function hasMedia(client) {
   const { roster, welcome } = client;
@@ -2630,7 +2643,7 @@ function buildHello(client, opened) {
   return { ...hello, store_id: welcome?.store_id, resume: buildResume(client, opened) };
 }
 function buildResume(client, { isPassive, url }) {
-  const kept = client.links.get(url) ?? client.ownerLink;
+  const kept = client.links.get(url) ?? (isPassive && client.ownerLink?.movesTransports ? void 0 : client.ownerLink);
   const requests = isPassive ? [] : client.requests.listForHello();
   return { room: getRoomName(client), sequence: client.roster.sequence, transport_id: kept?.transport.id, requests };
 }
@@ -2641,6 +2654,7 @@ function handleAttemptMessage(client, attempt, message) {
   if (welcome && canAcceptWelcome(client, attempt, epoch, welcome)) {
     acceptWelcome(client, attempt, epoch, welcome);
   } else if (welcome ?? attempt.isPassive) {
+    if (welcome) closeIfContinued(client, epoch, welcome);
     failAttempt(client, attempt);
   } else if (error) {
     handleAttemptError(client, attempt, error);
@@ -2671,7 +2685,7 @@ function acceptWelcome(client, welcomed, epoch, welcome) {
   const link = attachLink(client, welcomed, welcome, iceServers);
   if (epoch === 0) handleActivation(client, link, welcome.activation);
   else acceptOwner(client, link, epoch, welcome, welcomed.lastSentId);
-  if (welcome.transport_id !== welcomed.generation) continueTransport(client, link.transport, iceServers);
+  if (welcome.transport_id !== welcomed.generation) continueTransport(client, link, iceServers);
 }
 function attachLink(client, { generation }, welcome, iceServers) {
   const { links, uptime } = client;
@@ -2679,6 +2693,7 @@ function attachLink(client, { generation }, welcome, iceServers) {
   const existing = links.get(node.url);
   if (existing?.transport.id === transportId) closeConnection(client, existing);
   else if (existing) closeLink(client, existing);
+  const movesTransports = client.config.movesTransport && welcome.capabilities?.includes(CAPABILITY_MOVING_TRANSPORT);
   const link = links.get(node.url) ?? {
     node,
     transport: openTransport(client, transportId, iceServers),
@@ -2686,7 +2701,6 @@ function attachLink(client, { generation }, welcome, iceServers) {
   };
   const connection = { generation, receivedAt: uptime, nextPingAt: uptime + PING_INTERVAL_MS, reported: "{}" };
   const takesAudioCopies = welcome.capabilities?.includes(CAPABILITY_AUDIO_COPIES);
-  const movesTransports = client.config.movesTransport && welcome.capabilities?.includes(CAPABILITY_MOVING_TRANSPORT);
   const attached = Object.assign(link, { takesAudioCopies, movesTransports, connection, paused: void 0, usedAt: uptime });
   links.set(node.url, attached);
   restartPreferences(client, attached);
