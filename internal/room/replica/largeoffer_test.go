@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -22,4 +23,18 @@ func TestAnswerTimeoutGrowsWithTheOffer(t *testing.T) {
 		f.advanceTime(2 * tick)
 		require.Equal(t, protocol.CodeTransportFailed, tutor.errorCode)
 	}
+}
+
+func TestLateAnswerReplacesATransportOnlyWithinTheBudget(t *testing.T) {
+	isGranted := false
+	f := newFixture(t)
+	f.startOwner(replica.Config{TryGrantRelay: func() bool { return isGranted }})
+	f.joinRoom("student")
+	tutor := f.sendHello("tutor", protocol.Hello{Join: &protocol.Join{AutoSubscribe: true}, Generation: 1})
+	f.advanceTime(10 * time.Second)
+	require.Empty(t, tutor.errorCode)
+
+	isGranted = true
+	f.advanceTime(tick)
+	require.Equal(t, protocol.CodeTransportFailed, tutor.errorCode)
 }

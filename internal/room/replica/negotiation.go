@@ -81,10 +81,14 @@ func (r *Replica) advanceNegotiation(session *session) {
 	}
 	r.sendOfferIfDue(session)
 	r.offerIdleSectionIfDue(session)
-	// A silent client is not stuck: it may come back and answer.
-	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= transport.answerTimeout {
+	// A silent client is not stuck: it may come back and answer. Behind a full link the offer is only late, and a new transport adds load.
+	if transport.negotiator.PendingOfferID() != 0 && session.connection.receivedAt-transport.offeredAt >= transport.answerTimeout && r.tryReplaceTransport() {
 		r.discardTransport(session, string(protocol.CodeTransportFailed), fmt.Errorf("offer was not answered within %s", transport.answerTimeout))
 	}
+}
+
+func (r *Replica) tryReplaceTransport() bool {
+	return r.config.TryGrantRelay == nil || r.config.TryGrantRelay()
 }
 
 func (r *Replica) applyNegotiation(session *session, output negotiation.Output) {

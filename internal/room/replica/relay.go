@@ -135,7 +135,7 @@ func (w *writer) replaceSilentTransports(elapsed time.Duration) {
 		} else if w.replica.uptime-session.mediaReceivedAt < trailingMediaDuration {
 			session.downlinkSilentFor += elapsed
 		}
-		if w.needsRelay(session) && (w.replica.config.TryGrantRelay == nil || w.replica.config.TryGrantRelay()) {
+		if w.needsRelay(session) && w.replica.tryReplaceTransport() {
 			if !session.relaySearch.isActive {
 				session.relaySearch = relaySearch{isActive: true, nextIndex: w.replica.config.Random.IntN(1 << 30)}
 			}

@@ -40,7 +40,7 @@ type Config struct {
 	Webhooks      bool
 	WebhookFilter room.WebhookFilter
 	Endpoint      MediaEndpoint
-	// TryGrantRelay reports whether the node's budget allows the replacement of a silent transport, and charges it if so.
+	// TryGrantRelay reports whether the node's budget allows the replacement of a silent or stuck transport, and charges it if so.
 	// Nil allows all.
 	TryGrantRelay func() bool
 	// MovesTransports honors protocol.CapabilityMovingTransport.
