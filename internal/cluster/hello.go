@@ -147,12 +147,24 @@ func (r *router) routeFirstJoin(name string, held *heldHello, needs *routeNeeds)
 	case target != r.self:
 		r.replyToHello(held, buildRedirect(store.Ownership{Owner: target}))
 	case r.load.isSaturated() && r.routes[name].pendingLoad == 0:
-		r.refuseHello(held, protocol.Errorf(protocol.CodeNoCapacity, "node has no capacity for a new room: its processors or its network link are saturated"))
+		r.passOnFirstJoin(name, held)
 	default:
 		needs.claim = r.buildHomeClaim(RoomID{Name: name}, store.ClaimCreate, held)
 		return false
 	}
 	return true
+}
+
+// passOnFirstJoin sends the first join of a room from this saturated node to one with spare capacity. Only the node that its token names
+// passes on a redirected join, so that two saturated nodes do not send a client back and forth.
+func (r *router) passOnFirstJoin(name string, held *heldHello) {
+	if !held.Hello.Redirected || held.Claims.Node == r.self.Name {
+		if target, isFound := r.host.placeRoomElsewhere(name, held.Attach); isFound {
+			r.replyToHello(held, buildRedirect(store.Ownership{Owner: target}))
+			return
+		}
+	}
+	r.refuseHello(held, protocol.Errorf(protocol.CodeNoCapacity, "node has no capacity for a new room: its processors or its network link are saturated"))
 }
 
 // keepHolding runs the timers of a Hello that cannot be answered yet.

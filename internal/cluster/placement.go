@@ -38,6 +38,14 @@ func (a *Agent) placeRoom(name string, join replica.Attach) (store.Node, *protoc
 	})
 }
 
+// placeRoomElsewhere is placeRoom without this node, and without the token's choice of a node.
+func (a *Agent) placeRoomElsewhere(name string, join replica.Attach) (target store.Node, isFound bool) {
+	described := a.describeCluster()
+	described.Nodes[len(described.Nodes)-1].IsActive = false
+	target, err := described.PlaceRoom(placement.Request{Room: name, Region: join.Claims.Region, Suspects: join.Hello.Suspects})
+	return target, err == nil
+}
+
 func (a *Agent) handleOpenRoom(request OpenRoom) {
 	if target, isFound := a.describeCluster().PlaceEmptyRoom(request.Room); isFound {
 		a.emit(SendHandover{Target: target, Handover: Handover{Reason: store.ClaimCreate, Rooms: []RoomID{{Name: request.Room}}}})

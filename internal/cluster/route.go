@@ -30,6 +30,7 @@ type router struct {
 
 type routerHost interface {
 	placeRoom(name string, join replica.Attach) (store.Node, *protocol.Error)
+	placeRoomElsewhere(name string, join replica.Attach) (target store.Node, isFound bool)
 	mergeOwnerships(ownerships ...store.Ownership)
 	startRoom(name string, claim store.ClaimResult, previous ownerEntry)
 }
