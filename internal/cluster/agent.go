@@ -112,6 +112,7 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 			a.planner.ResizeBudget(a.uptime, len(a.directory.nodes), a.directory.getLargestRoomCount())
 			a.takeovers.evacuateStutteringOwners()
 			a.expireStandbys()
+			a.standbys.replaceOverloadedStandby()
 			a.sweeper.sweepOrphans()
 		}
 		a.mover.searchForClaimer()

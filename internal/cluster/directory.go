@@ -163,6 +163,8 @@ func (d *directory) applyNodes(now time.Duration, update store.Update) (nodesCha
 		}
 		if node := target[record.Incarnation]; node.Overloaded {
 			node.overloadHoldUntil = now + reachability.OverloadHoldDuration
+		} else {
+			node.overloadedSince = now
 		}
 		target[record.Incarnation].NodeRecord, d.sweepRevision = record, max(d.sweepRevision, record.SweepRevision)
 	}

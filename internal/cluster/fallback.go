@@ -3,6 +3,8 @@ package cluster
 import (
 	"cmp"
 	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/cluster/planner"
 )
 
 const (
@@ -55,10 +57,33 @@ func (c *standbyChooser) listStandbyCandidates() []*nodeEntry {
 	nodes := preferNodes(c.partners, isUnsuspected)
 	nodes = preferNodes(nodes, c.matchHighestRank(nodes))
 	// If most are full, the others would inherit far more than they can carry.
-	if withSpareCapacity := filterNodes(nodes, hasSpareCapacity); 2*len(withSpareCapacity) >= len(nodes) {
-		return withSpareCapacity
+	for _, matches := range []func(*nodeEntry) bool{c.isUntroubled, hasSpareCapacity} {
+		if preferred := filterNodes(nodes, matches); 2*len(preferred) >= len(nodes) {
+			return preferred
+		}
 	}
 	return nodes
+}
+
+func (c *standbyChooser) isUntroubled(node *nodeEntry) bool {
+	return hasSpareCapacity(node) && !node.wasRecentlyOverloaded(c.uptime)
+}
+
+// replaceOverloadedStandby gives the largest room whose standby has long been overloaded another one, if most candidates are untroubled.
+// It takes one room per call, because each of its clients needs a handshake.
+func (c *standbyChooser) replaceOverloadedStandby() {
+	rooms := c.listLargestRooms(func(running *runningRoom) bool {
+		node := c.peersByURL[running.standbyURL]
+		return node != nil && node.Overloaded && c.uptime-node.overloadedSince >= planner.MinCauseDuration && running.handoverTarget == nil
+	})
+	if len(rooms) == 0 || !c.isDirectoryCurrent() {
+		return
+	}
+	best, hasTroubledCandidate := c.findSmallestShare(rooms[0].id.Name), slices.ContainsFunc(c.listStandbyCandidates(), func(node *nodeEntry) bool { return !c.isUntroubled(node) })
+	if !hasTroubledCandidate && c.rankStandby(best) >= c.rankStandby(c.peersByURL[rooms[0].standbyURL]) {
+		c.setStandby(rooms[0], best.URL)
+		c.host.sendStatus(rooms[0])
+	}
 }
 
 // spreadStandby changes the standby of running if the room is large and shares it with too much other load.

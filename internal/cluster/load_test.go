@@ -261,3 +261,27 @@ func TestNewRoomFindsANodeWhenEveryLinkLooksFull(t *testing.T) {
 		require.Equal(t, peerB.URL, f.getLastMessage(f.sendJoin(fmt.Sprint("new-", index), "")).Redirect.Node.URL)
 	}
 }
+
+func TestSaturatedNodePassesItsPinnedRoomOn(t *testing.T) {
+	u := newUsageSampler(newFixture(t, peerA))
+	u.sendJoin(roomName, localNode.Name)
+	u.loads[roomName], u.usedCores = 10_000, 15
+	u.sampleFor(3 * time.Second)
+	redirected := protocol.Hello{Join: &protocol.Join{}, Redirected: true}
+	id := u.sendHello(redirected, auth.Claims{Room: "pinned", Node: localNode.Name})
+	require.Equal(t, peerA.URL, u.getLastMessage(id).Redirect.Node.URL)
+	u.requireError(u.sendHello(redirected, auth.Claims{Room: "passed on", Node: peerA.Name}), protocol.CodeNoCapacity)
+}
+
+func TestStandbysSlowlyLeaveANodeThatStaysOverloadedAlone(t *testing.T) {
+	for _, isOverloadCommon := range []bool{false, true} {
+		f := newFixture(t, peerA, peerB, peerC)
+		ids := f.createRooms(make([]int, 12)...)
+		f.putNode(store.NodeRecord{Node: peerA, Overloaded: true})
+		f.putNode(store.NodeRecord{Node: peerB, Overloaded: isOverloadCommon})
+		f.advanceTime(5*time.Second - tick)
+		require.Equal(t, 4, f.countStandbys(ids)[peerA.URL])
+		f.advanceTime(2 * time.Second)
+		require.Equal(t, map[bool]int{false: 2, true: 4}[isOverloadCommon], f.countStandbys(ids)[peerA.URL])
+	}
+}

@@ -32,6 +32,8 @@ type nodeEntry struct {
 	isHeard bool
 	// roundTrip is that of the last NodeMeasured, or 0.
 	roundTrip time.Duration
+	// overloadedSince is the arrival of the first of the consecutive records with Overloaded.
+	overloadedSince time.Duration
 	// overloadHoldUntil is reachability.OverloadHoldDuration after the replacement of the last record with Overloaded.
 	overloadHoldUntil time.Duration
 	// needsVotedRooms tells that the node's last vote lacked ExchangeReply.HasAllChanges, so a request must name the rooms.
@@ -39,7 +41,7 @@ type nodeEntry struct {
 }
 
 func newNodeEntry(record store.NodeRecord, now time.Duration) *nodeEntry {
-	return &nodeEntry{NodeRecord: record, incarnationHash: placement.Hash(record.Incarnation), firstSeenAt: now}
+	return &nodeEntry{NodeRecord: record, incarnationHash: placement.Hash(record.Incarnation), firstSeenAt: now, overloadedSince: now}
 }
 
 func (n *nodeEntry) getConfiguredCapacity() int64 {

@@ -44,7 +44,7 @@ func (p *Planner) AcceptOffers(now time.Duration, self Node, offers []Offer) (ac
 		self.Load, handshakeCount = self.Load+reserved.Load, handshakeCount+reserved.HandshakeCount
 	}
 	for _, offer := range offers {
-		mayConnect := offer.HandshakeCount == 0 || int64(handshakeCount)*capacityPerHandshake < self.Capacity
+		mayConnect := offer.HandshakeCount == 0 || int64(handshakeCount)*capacityPerHandshake < self.ConfiguredCapacity
 		if self.IsHealthy && mayConnect && self.Load+offer.Load <= min(offer.MaxTargetLoad, self.getUsableLoad()) {
 			self.Load, handshakeCount = self.Load+offer.Load, handshakeCount+offer.HandshakeCount
 			p.reservations[offer.Room], accepted = reservation{Offer: offer, expiresAt: now + MoveTimeout}, append(accepted, offer)

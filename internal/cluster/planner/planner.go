@@ -21,8 +21,8 @@ const (
 	planInterval = time.Second
 	// stallingPlanInterval applies instead to a node that keeps stalling, whose clock skips the stalls.
 	stallingPlanInterval = 200 * time.Millisecond
-	// minCauseDuration is how long an overload or an imbalance must last before it moves a room.
-	minCauseDuration = 5 * time.Second
+	// MinCauseDuration is how long an overload or an imbalance must last before it moves a room or a standby.
+	MinCauseDuration = 5 * time.Second
 	// usableTargetShare leaves part of a target's capacity to its own rooms' growth.
 	usableTargetShare = 0.9
 	// SignificantLoad is about a tenth of a core. A smaller imbalance justifies no move and no handshake.
@@ -198,6 +198,8 @@ func (p *Planner) PlanMoves(now time.Duration, snapshot Snapshot) []Move {
 	mayRebalance := now >= p.rebalanceAt
 	if mayRebalance {
 		plan.returnToHomeRegions()
+	}
+	if mayRebalance || snapshot.ExcessLoad > 0 || !snapshot.Self.IsHealthy {
 		plan.returnRooms()
 	}
 	if isOverloaded {
@@ -216,14 +218,14 @@ func (p *Planner) PostponeRebalancing(until time.Duration) {
 // persistence is the time for which a condition has held, less the time for which it has not.
 type persistence time.Duration
 
-// update takes the condition at one plan, and reports whether it holds and has mostly held for minCauseDuration.
+// update takes the condition at one plan, and reports whether it holds and has mostly held for MinCauseDuration.
 func (p *persistence) update(holds bool) bool {
 	if !holds {
 		*p = max(*p-persistence(planInterval), 0)
 		return false
 	}
-	hasLasted := *p == persistence(minCauseDuration)
-	*p = min(*p+persistence(planInterval), persistence(minCauseDuration))
+	hasLasted := *p == persistence(MinCauseDuration)
+	*p = min(*p+persistence(planInterval), persistence(MinCauseDuration))
 	return hasLasted
 }
 
