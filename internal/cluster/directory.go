@@ -85,6 +85,17 @@ func (d *directory) getLargestRoomCount() (count int) {
 	return count
 }
 
+// listUnknownOwners returns the owners of which only other nodes have told, sorted by incarnation.
+func (d *directory) listUnknownOwners() (owners []store.Node) {
+	for _, entry := range d.ahead {
+		if entry.Epoch != 0 && d.findKnownNode(entry.Owner.Incarnation) == nil && !slices.Contains(owners, entry.Owner) {
+			owners = append(owners, entry.Owner)
+		}
+	}
+	slices.SortFunc(owners, func(x, y store.Node) int { return cmp.Compare(x.Incarnation, y.Incarnation) })
+	return owners
+}
+
 // applyRead merges the result of a read, a claim or an Exchange.
 func (d *directory) applyRead(now time.Duration, ownership store.Ownership) {
 	room := ownership.Room

@@ -87,6 +87,19 @@ func (v *voter) getExchangeTarget(node store.Node) *exchangeTarget {
 	return v.exchangeTargets[node.Incarnation]
 }
 
+// requestOwnerOfUnknownNode asks a peer that has the store for the owner record of the room name, if the last of a client's suspects
+// has started since this node lost the store. That record has the peer URL that a relay needs.
+func (v *voter) requestOwnerOfUnknownNode(name string, suspects []string) {
+	peer, hasStore := v.reporter.getPeerWithStore()
+	if !hasStore || len(suspects) == 0 || v.directory.findKnownNode(suspects[len(suspects)-1]) != nil {
+		return
+	}
+	// A resume needs no token, so its room may be invented.
+	if target := v.getExchangeTarget(peer); len(target.rooms) < maxListedChanges {
+		target.rooms[name], target.isVoteDue = true, true
+	}
+}
+
 // announceClaim sends node this node's owner record of the room name.
 func (v *voter) announceClaim(node store.Node, name string) {
 	v.getExchangeTarget(node).rooms[name] = true

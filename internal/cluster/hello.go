@@ -77,6 +77,7 @@ func (r *router) routeHello(name string, held *heldHello, needs *routeNeeds) (do
 		needs.read = true
 		if r.degraded {
 			r.reporter.addSession(waitingSession{name, held.secretHash})
+			r.voter.requestOwnerOfUnknownNode(name, held.Hello.Suspects)
 		}
 		return r.degraded && r.tunnelToSuspect(name, held)
 	case entry.Epoch == 0 && isCancellationPending:

@@ -61,35 +61,3 @@ func TestKnownIssueFrequentCommandsStarveFourDistantSenders(t *testing.T) {
 		}
 	}
 }
-
-// The node cannot relay the client either, because it cannot call the owner.
-func TestKnownIssueOverloadedNodeThatCannotCallTheOwnerGivesItsClientNoMedia(t *testing.T) {
-	f := newFixture(t, peerA)
-	f.setOwner(peerA, store.ClaimCreate)
-	f.probeOutcome = cluster.ProbeSilent
-	f.stepAgent(cluster.MediaOverload{Overloaded: true})
-	f.advanceTime(2 * time.Second)
-	f.sendResume(peerA.Incarnation)
-	f.advanceTime(4 * time.Second)
-	f.requireNoClaim()
-	require.Empty(t, filterEffects[cluster.OpenTunnel](f))
-
-	f.stepAgent(cluster.MediaOverload{})
-	f.advanceTime(tick)
-	f.requireClaim(store.ClaimUnreachable)
-}
-
-// A node learns of another one, and of its peer URL, only from the store.
-func TestKnownIssueNodeWithoutTheStoreRelaysToNoNodeThatStartedLater(t *testing.T) {
-	for _, test := range []struct {
-		registered          []store.Node
-		expectedTunnelCount int
-	}{{[]store.Node{peerA, peerB}, 1}, {[]store.Node{peerA}, 0}} {
-		f := newFixture(t, test.registered...)
-		f.renewalsFail, f.readsFail, f.probeReply = true, true, unheardReply
-		f.advanceTime(time.Second)
-		f.sendResume(peerB.Incarnation)
-		f.advanceTime(5 * time.Second)
-		require.Len(t, filterEffects[cluster.OpenTunnel](f), test.expectedTunnelCount)
-	}
-}

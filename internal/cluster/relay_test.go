@@ -168,3 +168,31 @@ func TestRecentlyOverloadedOwnerThatNoClientReachesLosesItsRoom(t *testing.T) {
 		f.requireClaim(store.ClaimUnreachable)
 	})
 }
+
+func TestNodeWithoutTheStoreRelaysToAnOwnerThatStartedLater(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.renewalsFail, f.readsFail, f.isWatchStalled, f.probeReply = true, true, true, unheardReply
+	f.setOwner(peerB, store.ClaimCreate)
+	answeredCount := 0
+	// peerA has the store, and tells only the records that it is asked for.
+	answerExchanges := func() {
+		for range 3 * time.Second / tick {
+			f.advanceTime(tick)
+			for _, send := range filterEffects[cluster.SendExchange](f)[answeredCount:] {
+				reply := cluster.ExchangeReply{HasStore: true}
+				if len(send.Exchange.Ownerships) > 0 {
+					reply.Ownerships = []store.Ownership{f.readOwnership()}
+				}
+				answeredCount++
+				f.stepAgent(cluster.ExchangeResult{Request: send, Outcome: cluster.ProbeAlive, Reply: reply})
+			}
+		}
+	}
+	answerExchanges()
+	f.sendResume(peerB.Incarnation)
+	answerExchanges()
+	tunnels, monitored := filterEffects[cluster.OpenTunnel](f), filterEffects[cluster.MonitorNodes](f)
+	require.Len(t, tunnels, 1)
+	require.Equal(t, peerB, tunnels[0].Target)
+	require.Equal(t, peerB.Incarnation, monitored[len(monitored)-1].NewOwners[0].Incarnation)
+}

@@ -114,6 +114,11 @@ func (r *reporter) addSession(session waitingSession) { r.unreported.addSession(
 
 func (r *reporter) isCanceledJoin(held *heldHello) bool { return r.canceledJoins.containsHello(held) }
 
+// getPeerWithStore returns a node whose recent vote has shown that it has the store.
+func (r *reporter) getPeerWithStore() (peer store.Node, isKnown bool) {
+	return r.knownIntermediary, r.uptime < r.knownIntermediaryUntil
+}
+
 // getPublished returns the value of store.NodeRecord.WaitingSessions.
 func (r *reporter) getPublished() string { return r.encoded }
 

@@ -9,7 +9,11 @@ import (
 )
 
 // MonitorNodes is the Effect that passes Members to the node's health.Detector.
-type MonitorNodes struct{ Members []health.Member }
+type MonitorNodes struct {
+	Members []health.Member
+	// NewOwners have started since this node lost the store. It relays media to them too.
+	NewOwners []health.Member
+}
 
 // NodeSuspected is the Input for a node whose heartbeats have stopped. Before a NodeRecovered, only one with
 // IsStuttering is followed by another.
@@ -79,7 +83,7 @@ func isUnsuspected(node *nodeEntry) bool {
 	return !node.isSuspected
 }
 
-// selectPartners runs after every change of a.peers. A former partner that is still a standby stays monitored.
+// selectPartners runs after every change of the peers. A former partner that is still a standby stays monitored.
 func (c *standbyChooser) selectPartners() {
 	previousCount := len(c.partners)
 	zones := map[string]string{}
@@ -96,14 +100,21 @@ func (c *standbyChooser) selectPartners() {
 			c.spreadStandby(running)
 		}
 	}
-	var members []health.Member
-	for _, node := range nodes {
+	c.publishMembers()
+}
+
+func (c *standbyChooser) publishMembers() {
+	var members, newOwners []health.Member
+	for _, owner := range c.directory.listUnknownOwners() {
+		newOwners = append(newOwners, health.Member{Incarnation: owner.Incarnation, PeerURL: owner.PeerURL})
+	}
+	for _, node := range slices.SortedFunc(maps.Values(c.directory.nodes), compareIncarnation) {
 		if node.URL != c.self.URL {
 			isPartner := slices.Contains(c.partners, node) || c.hasStandbyOn(node) && c.peersByURL[node.URL] == node
 			members = append(members, health.Member{Incarnation: node.Incarnation, PeerURL: node.PeerURL, IsPartner: isPartner, IsRemote: !c.regions.isLocal(node)})
 		}
 	}
-	c.emit(MonitorNodes{Members: members})
+	c.emit(MonitorNodes{Members: members, NewOwners: newOwners})
 }
 
 // readLeasesOfSilentPartners lets the lapse of a partner that has just failed replace the standbys on it before the next sweep.

@@ -86,6 +86,11 @@ func (v *voter) handleVoteResult(target *exchangeTarget, result ExchangeResult) 
 		return
 	}
 	v.mergeOwnerships(result.Reply.Ownerships...)
+	if slices.ContainsFunc(result.Reply.Ownerships, func(o store.Ownership) bool {
+		return o.Epoch != 0 && v.directory.findKnownNode(o.Owner.Incarnation) == nil
+	}) {
+		v.standbys.publishMembers()
+	}
 	voter := v.directory.nodes[incarnation]
 	if voter == nil {
 		return

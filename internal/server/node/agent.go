@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
@@ -113,7 +114,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		effect.Tag.(chan error) <- effect.Err
 	case cluster.MonitorNodes:
 		n.heartbeats.SetMembers(effect.Members)
-		n.relay.targets.Store(&effect.Members)
+		n.relay.targets.Store(new(slices.Concat(effect.Members, effect.NewOwners)))
 	case cluster.RegionsChanged:
 		n.regions.recordRegions(n.logger, effect.Regions)
 	case cluster.PermitForwarding:

@@ -24,7 +24,7 @@ const relayPurpose = "relay"
 type relayDriver struct {
 	node   *node
 	signer relay.Signer
-	// targets are the other registered nodes.
+	// targets are the other nodes that the agent knows.
 	targets atomic.Pointer[[]health.Member]
 
 	mutex   sync.Mutex
