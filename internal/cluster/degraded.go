@@ -61,6 +61,10 @@ func (m *mover) handOverIfDegraded(claimer *feedTarget) {
 		case (standby == nil || !standby.target.canClaim) && m.canTakeRooms(claimer.node.Incarnation):
 			m.standbys.setStandby(running, claimer.node.URL)
 			m.host.sendStatus(running)
+			// Only a planned move makes the clients link at once, and thus before the sweep.
+			if m.moves[running.id.Name] == nil && !m.isDraining {
+				m.startMove(running, claimer.node, store.ClaimIsolated)
+			}
 		}
 	}
 }

@@ -37,6 +37,8 @@ func (m *mover) handleRoomHandover(input RoomHandover) {
 	switch {
 	case !input.Handover.IsPrepared || m.uptime < running.claimDeadline:
 	case move == nil || *target != move.target:
+	case move.reason == store.ClaimIsolated:
+		// handOverIfDegraded asks for the claim, and only while the node lacks the store.
 	case m.isDraining && m.drain.TryStartClaim(m.uptime, m.describeDrainRoom(running), input.Handover.UnlinkedCount, m.describeTargets()),
 		!m.isDraining && m.uptime < move.deadline:
 		m.emit(SendToRoom{Room: running.id.Name, Input: replica.HoldNewStreams{}})

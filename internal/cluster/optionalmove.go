@@ -41,12 +41,17 @@ func (t *takeovers) claimFromIsolatedOwners() {
 		return
 	}
 	for _, name := range slices.Sorted(maps.Keys(t.replicas)) {
-		if local := t.replicas[name]; local.canActivate() && !t.isDraining {
+		if local := t.replicas[name]; local.canActivate() && !t.isDraining && !local.isAwaitingLinks(t.uptime) {
 			if claim := t.decideIsolationTakeover(t.directory.getOwner(name)); claim != nil {
 				t.router.requestClaim(claim)
 			}
 		}
 	}
+}
+
+// isAwaitingLinks reports whether the standby is so new that a claim would cut off some of the room's clients.
+func (l *localReplica) isAwaitingLinks(now time.Duration) bool {
+	return now-l.namedAt < minStandbyAge && (l.report.IsNegotiating || l.report.HasSingleLinkClient)
 }
 
 // decideIsolationTakeover returns a claim of the room in entry, whose owner may still forward it, or nil.

@@ -194,3 +194,12 @@ func TestNearlyFullLinksEverywhereMoveFewRooms(t *testing.T) {
 	assert.Empty(t, listFailedChecks(r.checkService()), tables.String())
 	assert.LessOrEqual(t, float64(len(sumSeconds(r.seconds).claims)), maxMovedShare*float64(roomCount), tables.String())
 }
+
+func TestMediaContinuesIfBothReplicasLoseTheStore(t *testing.T) {
+	config := getTestConfig()
+	config.nodeCount = 2 * smallNodeCount
+	run := getRun(t, config, "store-loss", 12*time.Second)
+	for _, name := range []string{"sessions ended", "client-seconds without media", "needless moves", "repeated moves"} {
+		assert.NotContains(t, listFailedChecks(run.checks), name, run.tables)
+	}
+}

@@ -19,6 +19,3 @@ func TestKnownIssueReturnAtTheEndOfTheResumeWindowFloodsTheNodes(t *testing.T) {
 	assertFailedChecks(t, smallNodeCount, "client-outage", resumeWindow-500*time.Millisecond, "client connections", "CPU seconds")
 }
 
-func TestKnownIssueMediaPausesIfBothReplicasLoseTheStore(t *testing.T) {
-	assertFailedChecks(t, 2*smallNodeCount, "store-loss", 12*time.Second, "client-seconds without media")
-}
