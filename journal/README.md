@@ -12,6 +12,8 @@ Give each new entry a line here, and mark the entries that it supersedes.
 
 - [Replicas: media that does not wait for ownership](decisions/replicas.md)
 - [etcd, a renewed record as the lease, and takeover on a client's request](decisions/store-and-leases.md). **Partly superseded** by [heartbeats](decisions/failure-detection.md), which detect most failures before the lease does
+- [One head start, and no stored standby](decisions/stored-standby.md)
+- [The parts of the agent](decisions/agent-split.md)
 - [Failure detection between nodes](decisions/failure-detection.md)
 - [Hosts that stop their nodes](decisions/noisy-hosts.md)
 - [Discarding what queued while a node had no permit](decisions/forwarding-permit.md)

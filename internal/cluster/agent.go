@@ -103,7 +103,9 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 	if a.leases.TryStartRenewal(a.uptime) {
 		a.emit(RenewLease{Incarnation: a.self.Incarnation, RequestedAt: now})
 	}
-	a.takeovers.recordStoreOutage()
+	if a.leases.HasOutage(now) {
+		a.planner.PostponeRebalancing(a.uptime + rebalanceDelay)
+	}
 	if a.directory.isLoaded() {
 		a.advanceRegions()
 		a.reporter.exchangeReports(a.takeovers.listSuspects)

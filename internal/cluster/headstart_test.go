@@ -10,16 +10,21 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
+func (f *fixture) sendResumeWithStandby(standbyURL string) {
+	hello := protocol.Hello{Resume: &protocol.Resume{Sequence: 1}, Suspects: []string{peerA.Incarnation}, StandbyURL: standbyURL}
+	f.sendHello(hello, auth.Claims{Room: roomName})
+}
+
 func TestNodeThatHeldAHelloBeforeTheCrashClaimsAfterTheStandby(t *testing.T) {
 	f := newFixture(t, peerA, peerB)
 	f.setOwner(peerA, store.ClaimCreate)
 	f.probeOutcome = cluster.ProbeAlive
-	f.sendResume(peerA.Incarnation)
+	f.sendResumeWithStandby(peerB.URL)
 	f.advanceTime(time.Second)
 	f.probeOutcome = cluster.ProbeCrashed
-	f.advanceTime(time.Second)
+	f.advanceTime(1500*time.Millisecond - tick)
 	f.requireNoClaim()
-	f.advanceTime(300 * time.Millisecond)
+	f.advanceTime(tick)
 	f.requireClaim(store.ClaimCrash)
 }
 
@@ -35,20 +40,44 @@ func TestNodeThatHeldAHelloBeforeTheCrashSendsNoClaimToAStalledStore(t *testing.
 }
 
 func TestNodeThatGetsAHelloAfterTheCrashClaimsAfterTheStandby(t *testing.T) {
-	for _, hasStandbyFailed := range []bool{false, true} {
-		f := newFixture(t, peerA, peerB, peerC)
+	for name, test := range map[string]struct {
+		sendHello         func(*fixture)
+		expectedHeadStart time.Duration
+	}{
+		"running standby":      {func(f *fixture) { f.sendResumeWithStandby(peerB.URL) }, 1500 * time.Millisecond},
+		"failed standby":       {func(f *fixture) { f.sendResumeWithStandby(peerC.URL) }, 0},
+		"no standby":           {func(f *fixture) { f.sendResumeWithStandby("") }, 300 * time.Millisecond},
+		"standby was released": {func(f *fixture) { f.sendResumeWithStandby(localNode.URL) }, 300 * time.Millisecond},
+		"join": {func(f *fixture) {
+			f.sendHello(protocol.Hello{Join: &protocol.Join{}, Suspects: []string{peerA.Incarnation}}, auth.Claims{Room: roomName})
+		}, 1500 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, peerA, peerB, peerC)
+			f.setOwner(peerA, store.ClaimCreate)
+			f.probeOutcome = cluster.ProbeCrashed
+			f.stepAgent(cluster.NodeSuspected{Incarnation: peerC.Incarnation, HasCrashed: true})
+			if test.sendHello(f); test.expectedHeadStart > 0 {
+				f.advanceTime(test.expectedHeadStart - tick)
+				f.requireNoClaim()
+				f.advanceTime(tick)
+			}
+			f.requireClaim(store.ClaimCrash)
+		})
+	}
+}
+
+// The sweep skips a room for which a Hello waits.
+func TestHeadStartEndsAlthoughAnOwnerWithoutTheStoreKeepsAnswering(t *testing.T) {
+	for standbyURL, leaseAge := range map[string]time.Duration{peerB.URL: 5 * time.Second, "": 2 * time.Second} {
+		f := newFixture(t, peerA, peerB)
 		f.setOwner(peerA, store.ClaimCreate)
-		f.probeOutcome = cluster.ProbeCrashed
-		if hasStandbyFailed {
-			f.stepAgent(cluster.NodeSuspected{Incarnation: peerB.Incarnation, HasCrashed: true})
-		}
-		hello := protocol.Hello{Resume: &protocol.Resume{Sequence: 1}, Suspects: []string{peerA.Incarnation}, StandbyURL: peerB.URL}
-		f.sendHello(hello, auth.Claims{Room: roomName})
-		if !hasStandbyFailed {
-			f.advanceTime(300*time.Millisecond - tick)
-			f.requireNoClaim()
-			f.advanceTime(tick)
-		}
-		f.requireClaim(store.ClaimCrash)
+		f.renewingPeers = []store.Node{peerB}
+		f.advanceTime(time.Second)
+		f.sendResumeWithStandby(standbyURL)
+		f.advanceTime(leaseAge - time.Second - tick)
+		f.requireNoClaim()
+		f.advanceTime(300 * time.Millisecond)
+		f.requireClaim(store.ClaimIsolated)
 	}
 }

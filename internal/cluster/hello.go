@@ -41,7 +41,7 @@ func (r *router) handleRoute(input Route) {
 		return
 	}
 	route := r.getRoute(input.Room)
-	waiting := waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: r.uptime, standbyURL: input.Attach.Hello.StandbyURL}
+	waiting := waitingClient{secretHash: room.HashSecret(input.Attach.Hello.Secret), arrivedAt: r.uptime, standbyURL: input.Attach.Hello.StandbyURL, isJoin: input.Attach.Hello.Join != nil}
 	route.hellos = append(route.hellos, &heldHello{Attach: input.Attach, waitingClient: waiting})
 }
 

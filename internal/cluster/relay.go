@@ -62,10 +62,11 @@ func (n *nodeEntry) wasRecentlyOverloaded(now time.Duration) bool {
 // mayLoseProbes reports whether an overload that owner shares with many nodes explains its late probes, which a move
 // would not cure. It does not if the owner's heartbeats tell that its media port is silent.
 func (t *takeovers) mayLoseProbes(owner *suspect) bool {
+	return t.directory.nodes[owner.node.Incarnation].wasRecentlyOverloaded(t.uptime) && t.uptime >= owner.cutOff.watchedUntil && t.isOverloadCommon()
+}
+
+func (t *takeovers) isOverloadCommon() bool {
 	nodes, overloadedCount := t.directory.nodes, 0
-	if !nodes[owner.node.Incarnation].wasRecentlyOverloaded(t.uptime) || t.uptime < owner.cutOff.watchedUntil {
-		return false
-	}
 	for _, node := range nodes {
 		if node.wasRecentlyOverloaded(t.uptime) {
 			overloadedCount++
@@ -100,7 +101,7 @@ func (r *router) tunnelToSuspect(roomName string, held *heldHello) (isTunneled b
 
 // referLinksToRelay follows an answer of owner. A client with a link here sends no Hello that could be tunneled, until that link closes.
 func (t *takeovers) referLinksToRelay(owner *suspect) {
-	for _, waiting := range owner.answered {
+	for _, waiting := range owner.probed {
 		if local := t.replicas[waiting.Room]; local != nil && len(owner.unheard) > 0 && local.claimReason == "" {
 			if sessions := slices.DeleteFunc(slices.Clone(local.report.Waiting), func(hash room.SecretHash) bool { return !owner.unheard[hash] }); len(sessions) > 0 {
 				t.emit(SendToRoom{Room: waiting.Room, Input: replica.ReferToRelay{Sessions: sessions}})

@@ -21,11 +21,9 @@ const (
 	// unreachableTimeout is how long a client waits for an owner that renews its lease but does not
 	// answer probes. It exceeds ProbeTimeout, so one lost probe moves nothing.
 	unreachableTimeout = 1500 * time.Millisecond
-	// standbyHeadStart lets the standby, which carries the media, claim first when the store returns.
-	standbyHeadStart = 1200 * time.Millisecond
-	// crashHeadStart is the same after a crash, for a node at which no client waited before. A standby that is later
-	// would be suspected itself.
-	crashHeadStart = 300 * time.Millisecond
+	// Any other node also leaves a room to its standby for that long, or for unlinkedHeadStart if the session has no standby.
+	// A standby that is later than that would be suspected itself.
+	unlinkedHeadStart = 300 * time.Millisecond
 	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth. A move restarts
 	// the resume window, whose default must also cover a repeated Hello, unreachableTimeout and a lagging watch.
 	unreachableMoveInterval = 20 * time.Second
@@ -45,8 +43,6 @@ type takeovers struct {
 	router   *router
 
 	suspects map[string]*suspect // by incarnation
-	// storeOutageAt is the last uptime at which no renewal had committed for lease.OutageTimeout.
-	storeOutageAt time.Duration
 }
 
 type takeoverHost interface {
@@ -65,10 +61,10 @@ type suspect struct {
 	// isAnswering tells that the last probe was answered, at aliveAt.
 	isAnswering bool
 	aliveAt     time.Duration
+	// aliveStoreTime is aliveAt on the store clock.
+	aliveStoreTime time.Duration
 	// waiting is collected anew in every Step, and probed is what the last probe carried.
 	waiting, probed []WaitingRoom
-	// answered is what the last answered probe carried.
-	answered []WaitingRoom
 	// unheard has the sessions that the last answer named, and silentSince is its NodeSilence as an uptime.
 	unheard     map[room.SecretHash]bool
 	silentSince time.Duration
@@ -97,13 +93,14 @@ func (s *suspect) isSlow(now time.Duration) bool {
 	return s.latency >= timeout || s.probe.inFlight && now-s.probedAt >= timeout
 }
 
+// isSilent reports whether the node has not answered its last probe, or has had time for its first.
+func (s *suspect) isSilent(now time.Duration) bool {
+	return !s.isAnswering && now-s.aliveAt >= probeInterval+s.distanceDelay
+}
+
 // mayAnswer reports whether the node answers probes, or has had little time to.
 func (s *suspect) mayAnswer(now time.Duration) bool {
 	return !s.crashed && now-s.aliveAt < lease.Timeout+s.distanceDelay
-}
-
-func (s *suspect) hasAnsweredForRoom(name string) bool {
-	return slices.ContainsFunc(s.answered, func(waiting WaitingRoom) bool { return waiting.Room == name })
 }
 
 // refusal tracks the refused probes of one node. They prove a crash until the node renews its lease after one:
@@ -139,6 +136,7 @@ type waitingClient struct {
 	arrivedAt  time.Duration
 	// standbyURL is protocol.Hello.StandbyURL.
 	standbyURL string
+	isJoin     bool
 }
 
 // decideTakeover returns the claim that the ownership rules allow for a client that cannot use the
@@ -149,62 +147,71 @@ func (t *takeovers) decideTakeover(entry ownerEntry, waiting waitingClient) *sto
 		return t.buildClaim(previous, store.ClaimOrphan, nil)
 	}
 	suspect := t.addWaitingSession(entry.Ownership, waiting)
-	if t.hasLostBothReplicas(entry.Owner, waiting) && !t.isStandby(entry.Room) {
+	switch {
+	case t.hasLostBothReplicas(entry.Owner, waiting) && !t.isStandby(entry.Room):
 		return t.buildClaim(previous, store.ClaimRegionLost, nil)
-	}
-	// A node at which a client waited before the owner's failure could overtake the standby.
-	if suspect.crashed && !t.isStandby(entry.Room) && suspect.hasAnsweredForRoom(entry.Room) {
-		if t.uptime-suspect.aliveAt < standbyHeadStart {
-			return nil
-		}
-		// The wait before the failure is no part of the standby's head start.
-		waiting.arrivedAt = max(waiting.arrivedAt, suspect.aliveAt)
-	}
-	if !t.isStandby(entry.Room) && !t.hasStandbyHadHeadStart(waiting) {
-		return t.decideEarlyTakeover(previous, suspect, waiting)
-	}
-	if suspect.crashed {
-		if t.uptime-suspect.aliveAt < crashHeadStart && t.mayHaveOtherStandby(entry, waiting) {
-			return nil
-		}
+	case t.defersToStandby(entry, suspect, waiting):
+		return nil
+	case suspect.crashed:
 		return t.buildClaim(previous, store.ClaimCrash, nil)
 	}
-	if claim := t.decideLeaseTakeover(entry, waiting); claim != nil {
+	if claim := t.decideSilenceTakeover(entry, waiting); claim != nil {
 		return claim
 	}
-	if t.uptime-max(waiting.arrivedAt, suspect.aliveAt) < unreachableTimeout+suspect.distanceDelay {
-		return nil
-	}
-	// A node whose own renewals fail is more likely than the owner to be the one that is cut off.
-	if t.degraded {
+	silence := t.uptime - max(waiting.arrivedAt, suspect.aliveAt)
+	switch {
+	case silence < unreachableTimeout+suspect.distanceDelay:
+	case t.degraded:
+		// A node whose own renewals fail is more likely than the owner to be the one that is cut off.
 		t.host.activateIfWitnessed(entry)
-		return nil
+	case !t.wouldReverseMove(entry) && !t.mayLoseProbes(suspect):
+		takeover := t.load.describeTakeover(entry.Room)
+		takeover.IsLastResort = silence >= maxIsolationDuration && !t.isOverloadCommon()
+		if t.planner.TryTakeover(t.uptime, takeover) {
+			return t.buildClaim(previous, store.ClaimUnreachable, nil)
+		}
 	}
-	if lapse := t.leases.FindLapse(entry.Owner.Incarnation, lease.Timeout); lapse != nil && !t.isOwnerRunning(entry.Owner.Incarnation) {
-		return t.buildClaim(previous, store.ClaimLapse, lapse)
-	}
-	if t.wouldReverseMove(entry) || t.mayLoseProbes(suspect) || !t.tryOptionalClaim(entry.Room) {
-		return nil
-	}
-	return t.buildClaim(previous, store.ClaimUnreachable, nil)
+	return nil
 }
 
-// decideLeaseTakeover returns a claim if the lease of the owner in entry has lapsed, or nil. It leaves the room to
-// another node that is its running standby, which hears the owner's heartbeats and has the clients' links.
-func (t *takeovers) decideLeaseTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
-	owner := entry.Owner.Incarnation
-	lapse := t.leases.FindLapse(owner, lease.Timeout+t.getSilenceTimeout(entry)-health.SilenceTimeout)
-	if lapse == nil {
-		return nil
+// defersToStandby reports whether another running node may be the standby of the room in entry, and has not had its head start
+// since owner last answered. The store clock stops while this node lacks the store, so a standby also gets it when the store returns.
+func (t *takeovers) defersToStandby(entry ownerEntry, owner *suspect, waiting waitingClient) bool {
+	// A join names no standby. An owner without the store keeps answering, so maxLeaseAge ends the wait too.
+	headStart, maxLeaseAge := unreachableTimeout, lease.OrphanTimeout
+	if !waiting.isJoin && (waiting.standbyURL == "" || waiting.standbyURL == t.self.URL) {
+		headStart, maxLeaseAge = unlinkedHeadStart, lease.OutageTimeout
 	}
-	hasOtherStandby := !t.isStandby(entry.Room) && waiting.standbyURL != "" && waiting.standbyURL != t.self.URL && !t.hasStandbyFailed(waiting.standbyURL)
-	switch node := t.directory.nodes[owner]; {
-	case hasOtherStandby && (node == nil || !node.isSuspected) && t.leases.FindLapse(owner, lease.OrphanTimeout) == nil:
-		return nil
+	hasEnded := t.leases.ReadStoreClock(t.now)-owner.aliveStoreTime >= headStart || t.leases.FindLapse(entry.Owner.Incarnation, maxLeaseAge) != nil
+	if hasEnded || t.isStandby(entry.Room) || t.hasStandbyFailed(waiting.standbyURL) {
+		return false
+	}
+	return slices.ContainsFunc(t.peers, func(node *nodeEntry) bool { return node.URL != entry.Owner.URL && !node.isSuspected })
+}
+
+// hasStandbyFailed reports whether every incarnation at url has stopped its heartbeats or its renewals.
+func (t *takeovers) hasStandbyFailed(url string) bool {
+	for _, node := range t.directory.nodes {
+		if node.URL == url && !node.isSuspected && (node.isHeard || t.leases.FindLapse(node.Incarnation, lease.Timeout) == nil) {
+			return false
+		}
+	}
+	return url != ""
+}
+
+// decideSilenceTakeover returns a claim if the owner in entry has stopped its renewals, or its heartbeats together with the standby. Otherwise it returns nil.
+func (t *takeovers) decideSilenceTakeover(entry ownerEntry, waiting waitingClient) *store.Claim {
+	previous, owner := RoomID{Name: entry.Room, Epoch: entry.Epoch}, entry.Owner.Incarnation
+	lapse, node := t.leases.FindLapse(owner, lease.Timeout+t.getSilenceTimeout(entry)-health.SilenceTimeout), t.directory.nodes[owner]
+	switch {
 	case t.isOwnerRunning(owner):
 		return t.decideIsolationTakeover(entry)
+	case lapse != nil:
+		return t.buildClaim(previous, store.ClaimLapse, lapse)
+	case node != nil && node.isSuspected && t.suspects[owner].isSilent(t.uptime) && !t.leases.IsFailing(t.uptime) && t.hasStandbyFailed(waiting.standbyURL):
+		return t.buildClaim(previous, store.ClaimSuspected, nil)
 	default:
-		return t.buildClaim(RoomID{Name: entry.Room, Epoch: entry.Epoch}, store.ClaimLapse, lapse)
+		return nil
 	}
 }
 
@@ -218,29 +225,7 @@ func (t *takeovers) isOwnerRunning(incarnation string) bool {
 	case probed.isAnswering:
 		return t.uptime-probed.aliveAt < lease.Timeout+probed.distanceDelay
 	default:
-		return t.uptime-probed.aliveAt < probeInterval+probed.distanceDelay
-	}
-}
-
-// mayHaveOtherStandby reports whether another running node may be the standby of the room in entry. A join names none.
-func (t *takeovers) mayHaveOtherStandby(entry ownerEntry, waiting waitingClient) bool {
-	owner := t.directory.nodes[entry.Owner.Incarnation]
-	if t.isStandby(entry.Room) || owner == nil || t.hasStandbyFailed(waiting.standbyURL) {
-		return false
-	}
-	return slices.ContainsFunc(t.peers, func(node *nodeEntry) bool { return node.URL != owner.URL && !node.isSuspected })
-}
-
-// hasStandbyHadHeadStart does not depend on stable renewals alone, which a store that stalls every second never allows.
-func (t *takeovers) hasStandbyHadHeadStart(waiting waitingClient) bool {
-	return t.leases.HasBeenStable(t.now, t.uptime, standbyHeadStart) ||
-		t.uptime-max(waiting.arrivedAt, t.storeOutageAt) >= lease.OutageTimeout+standbyHeadStart
-}
-
-func (t *takeovers) recordStoreOutage() {
-	if t.leases.HasOutage(t.now) {
-		t.storeOutageAt = t.uptime
-		t.planner.PostponeRebalancing(t.uptime + rebalanceDelay)
+		return !probed.isSilent(t.uptime)
 	}
 }
 
@@ -257,7 +242,7 @@ func (t *takeovers) wouldReverseMove(entry ownerEntry) bool {
 
 func (t *takeovers) getSuspect(node store.Node) *suspect {
 	if t.suspects[node.Incarnation] == nil {
-		t.suspects[node.Incarnation] = &suspect{node: node, aliveAt: t.uptime, distanceDelay: t.regions.getCallDelay(t.directory.nodes[node.Incarnation])}
+		t.suspects[node.Incarnation] = &suspect{node: node, aliveAt: t.uptime, aliveStoreTime: t.leases.ReadStoreClock(t.now), distanceDelay: t.regions.getCallDelay(t.directory.nodes[node.Incarnation])}
 	}
 	return t.suspects[node.Incarnation]
 }
@@ -317,7 +302,7 @@ func (t *takeovers) handleProbeResult(result ProbeResult) {
 	switch result.Outcome {
 	case ProbeAlive:
 		t.reporter.recordAnsweredProbe(suspect.probed)
-		suspect.aliveAt, suspect.answered = t.uptime, suspect.probed
+		suspect.aliveAt, suspect.aliveStoreTime = t.uptime, t.leases.ReadStoreClock(t.now)
 		t.referLinksToRelay(suspect)
 		t.advanceCutOffWatch(suspect, result.Reply)
 	case ProbeCrashed:

@@ -166,3 +166,23 @@ func TestThirdUnreachableMoveInARowLastsUntilAbsentSessionsHaveExpired(t *testin
 	f.advanceTime(tick)
 	f.requireClaim(store.ClaimUnreachable)
 }
+
+// The node cannot relay the client, because it cannot call the owner.
+func TestOverloadedNodeThatCannotCallTheOwnerClaimsAsALastResort(t *testing.T) {
+	for _, isOverloadCommon := range []bool{false, true} {
+		f := newFixture(t, peerA, peerB)
+		f.setOwner(peerA, store.ClaimCreate)
+		f.probeOutcome = cluster.ProbeSilent
+		f.putNode(store.NodeRecord{Node: peerB, Overloaded: isOverloadCommon})
+		f.stepAgent(cluster.MediaOverload{Overloaded: true})
+		f.advanceTime(2 * time.Second)
+		f.sendResume(peerA.Incarnation)
+		f.advanceTime(4*time.Second - tick)
+		f.requireNoClaim()
+		if f.advanceTime(tick); isOverloadCommon {
+			f.requireNoClaim()
+		} else {
+			f.requireClaim(store.ClaimUnreachable)
+		}
+	}
+}

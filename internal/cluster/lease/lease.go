@@ -41,7 +41,6 @@ type Tracker struct {
 	renewals      []renewal // oldest first
 	// lastConfirmedTime is not on the run clock, so that the node's own pause counts as a gap.
 	lastConfirmedTime time.Time
-	stableSince       time.Duration
 	// storeTime is the store clock at lastConfirmedTime.
 	storeTime time.Duration
 
@@ -84,7 +83,7 @@ func (t *Tracker) RecordRenewal(now time.Time, uptime time.Duration, revision in
 	}
 	gap := now.Sub(t.lastConfirmedTime)
 	if gap > maxRenewalGap {
-		gap, t.stableSince = RenewInterval, uptime
+		gap = RenewInterval
 	}
 	t.lastConfirmedTime, t.storeTime = now, t.storeTime+gap
 	t.renewals = append(t.renewals, renewal{requestedAt: requestedAt, confirmedAt: uptime, storeTime: t.storeTime, revision: revision, latency: now.Sub(requestedAt)})
@@ -132,11 +131,6 @@ func (t *Tracker) GetRevisionAt(uptime time.Duration) int64 {
 // ReadStoreClock returns the store clock at the time now.
 func (t *Tracker) ReadStoreClock(now time.Time) time.Duration {
 	return t.storeTime + min(now.Sub(t.lastConfirmedTime), RenewInterval)
-}
-
-// HasBeenStable reports whether the renewals of the last duration had no gap above maxRenewalGap.
-func (t *Tracker) HasBeenStable(now time.Time, uptime, duration time.Duration) bool {
-	return now.Sub(t.lastConfirmedTime) <= maxRenewalGap && uptime-t.stableSince >= duration
 }
 
 // IsFailing reports whether no renewal has been confirmed for FailureTimeout.

@@ -17,6 +17,8 @@ type Takeover struct {
 	IsOwnerOverloaded bool
 	// IsLatenessCommon tells that the leases of many nodes are late.
 	IsLatenessCommon bool
+	// IsLastResort tells that a client has long waited here without media, so this node needs no spare capacity.
+	IsLastResort bool
 }
 
 // Fits reports whether this node is healthy, and has spare capacity for the room.
@@ -28,5 +30,5 @@ func (t Takeover) Fits() bool {
 // A room that has overloaded its owner would do the same here, and so would a cause that many nodes share.
 func (p *Planner) TryTakeover(now time.Duration, t Takeover) bool {
 	mayBeCause := t.IsOwnerOverloaded && (!t.IsMeasured || float64(t.Load) > maxRoomShare*float64(t.Self.Capacity))
-	return t.Fits() && !mayBeCause && !t.IsLatenessCommon && p.budget.TryMove(now, budget.Move{Room: t.Room, Target: t.Self.ID})
+	return (t.Fits() || t.IsLastResort) && !mayBeCause && !t.IsLatenessCommon && p.budget.TryMove(now, budget.Move{Room: t.Room, Target: t.Self.ID})
 }
