@@ -76,7 +76,10 @@ func New(config Config) *Agent {
 	a.load = newLoadTracker(shared, a.standbys)
 	a.registrar = &registrar{view: shared, load: a.load, buildRecord: a.buildRecord}
 	a.reporter = newReporter(shared)
-	a.router = &router{view: shared, host: a, load: a.load, reporter: a.reporter, routes: map[string]*route{}, failures: map[string]roomFailure{}}
+	a.router = &router{
+		view: shared, host: a, load: a.load, reporter: a.reporter, routes: map[string]*route{},
+		changedRooms: map[string]bool{}, failures: map[string]roomFailure{},
+	}
 	a.takeovers = &takeovers{view: shared, host: a, planner: a.planner, load: a.load, reporter: a.reporter, router: a.router, suspects: map[string]*suspect{}}
 	a.voter = &voter{
 		view: shared, mergeOwnerships: a.mergeOwnerships, registrar: a.registrar, standbys: a.standbys, reporter: a.reporter, router: a.router,
@@ -119,8 +122,10 @@ func (a *Agent) Step(now time.Time, inputs ...Input) []Effect {
 		}
 		a.mover.searchForClaimer()
 		a.advanceReplicas()
-		a.router.advanceRoutes()
-		a.takeovers.investigateSuspects()
+		if a.router.advanceRoutes() {
+			a.takeovers.investigateSuspects()
+		}
+		a.takeovers.clearWaitingSessions()
 		a.standbys.readLeasesOfSilentPartners()
 		a.nodesChanged = a.voter.detectIsolation() || a.nodesChanged
 		a.publishStatus()

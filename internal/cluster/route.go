@@ -24,6 +24,10 @@ type router struct {
 
 	routes   map[string]*route
 	failures map[string]roomFailure
+	// changedRooms have a new Hello, claim or result. heldCount is the number of Hellos after the last full pass, at fullPassAt.
+	changedRooms map[string]bool
+	heldCount    int
+	fullPassAt   time.Duration
 	// relays is the value of replica.Attach.Relays.
 	relays []replica.Relay
 }
@@ -56,7 +60,9 @@ type routeNeeds struct {
 	claim *store.Claim
 }
 
+// getRoute returns the route of room for a change.
 func (r *router) getRoute(room string) *route {
+	r.changedRooms[room] = true
 	if r.routes[room] == nil {
 		r.routes[room] = &route{room: room}
 	}
@@ -93,29 +99,44 @@ func (r *router) requestPlannedClaim(claim *store.Claim) {
 	route.requestedClaim, route.negotiationDeadline = claim, r.uptime+negotiationWaitTimeout
 }
 
-func (r *router) advanceRoutes() {
-	for _, name := range slices.Sorted(maps.Keys(r.routes)) {
+// advanceRoutes reports whether it has visited all routes. While many Hellos wait, it does that only twice per TickInterval,
+// and otherwise visits those that have changed, so that they do not delay every input.
+func (r *router) advanceRoutes() (isFullPass bool) {
+	names := maps.Keys(r.changedRooms)
+	if isFullPass = r.heldCount <= maxBulkCost || r.uptime-r.fullPassAt >= TickInterval/2; isFullPass {
+		names, r.heldCount, r.fullPassAt = maps.Keys(r.routes), 0, r.uptime
+	}
+	for _, name := range slices.Sorted(names) {
 		route := r.routes[name]
-		var needs routeNeeds
-		route.hellos = slices.DeleteFunc(route.hellos, func(held *heldHello) bool {
-			return r.routeHello(name, held, &needs) || !r.keepHolding(held)
-		})
-		if route.operation.inFlight || r.uptime < route.operation.nextAt {
-			continue
+		if r.advanceRoute(route); isFullPass {
+			r.heldCount += len(route.hellos)
 		}
-		if !r.isAwaitingNegotiation(route) {
-			r.takeRequestedClaim(route, &needs)
-		}
-		switch {
-		case needs.claim != nil && r.canClaim(r.directory.getOwner(name)) && !r.leases.HasOutage(r.now):
-			r.setPendingLoad(route, r.load.predictRoomLoad(name))
-			r.startOperation(route, Claim{Claim: *needs.claim})
-		case needs.read:
-			r.startOperation(route, GetOwnership{Room: name})
-		case len(route.hellos) == 0 && route.requestedClaim == nil:
-			r.setPendingLoad(route, 0)
-			delete(r.routes, name)
-		}
+	}
+	clear(r.changedRooms)
+	return isFullPass
+}
+
+func (r *router) advanceRoute(route *route) {
+	name := route.room
+	var needs routeNeeds
+	route.hellos = slices.DeleteFunc(route.hellos, func(held *heldHello) bool {
+		return r.routeHello(name, held, &needs) || !r.keepHolding(held)
+	})
+	if route.operation.inFlight || r.uptime < route.operation.nextAt {
+		return
+	}
+	if !r.isAwaitingNegotiation(route) {
+		r.takeRequestedClaim(route, &needs)
+	}
+	switch {
+	case needs.claim != nil && r.canClaim(r.directory.getOwner(name)) && !r.leases.HasOutage(r.now):
+		r.setPendingLoad(route, r.load.predictRoomLoad(name))
+		r.startOperation(route, Claim{Claim: *needs.claim})
+	case needs.read:
+		r.startOperation(route, GetOwnership{Room: name})
+	case len(route.hellos) == 0 && route.requestedClaim == nil:
+		r.setPendingLoad(route, 0)
+		delete(r.routes, name)
 	}
 }
 
@@ -169,13 +190,13 @@ func (r *router) finishOperation(route *route, ownership store.Ownership, err er
 }
 
 func (r *router) handleGetOwnershipResult(result GetOwnershipResult) {
-	r.finishOperation(r.routes[result.Room], result.Ownership, result.Err)
+	r.finishOperation(r.getRoute(result.Room), result.Ownership, result.Err)
 }
 
 // handleClaimResult needs no case for an unknown outcome. If the claim did commit, the record names
 // this node for a room that it does not run, and it claims the room again as an orphan.
 func (r *router) handleClaimResult(result ClaimResult) {
-	route := r.routes[result.Room]
+	route := r.getRoute(result.Room)
 	r.finishOperation(route, result.Result.Ownership, result.Err)
 	switch {
 	case result.Err != nil:

@@ -62,3 +62,18 @@ func TestStaleOwnerRedirectsTheResumeOfACanceledJoin(t *testing.T) {
 	connection := f.sendHello(protocol.Hello{Resume: &protocol.Resume{Room: roomName}}, auth.Claims{Room: roomName})
 	require.Equal(t, &protocol.Redirect{Node: peerA.Node, Epoch: id.Epoch}, f.getLastMessage(connection).Redirect)
 }
+
+func TestManyHeldHellosAreVisitedOnlyTwicePerTick(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setOwner(peerA, store.ClaimCreate)
+	for range 1000 {
+		f.sendResume(peerA.Incarnation)
+	}
+	f.sendJoin("other", localNode.Name)
+	require.Len(t, filterRoomInputs[replica.Attach](f), 1, "another room does not wait")
+
+	f.setOwner(peerB, store.ClaimHandover)
+	require.Nil(t, f.getLastMessage(1).Redirect)
+	f.advanceTime(tick)
+	require.Equal(t, peerB.URL, f.getLastMessage(1).Redirect.Node.URL)
+}

@@ -287,6 +287,11 @@ func (t *takeovers) investigateSuspects() {
 				t.emit(SendProbe{Target: suspect.node, Probe: Probe{Sender: t.self, Draining: t.isDraining || t.degraded, Waiting: suspect.waiting}})
 			}
 		}
+	}
+}
+
+func (t *takeovers) clearWaitingSessions() {
+	for _, suspect := range t.suspects {
 		suspect.waiting = nil
 	}
 }

@@ -18,4 +18,3 @@ func assertFailedChecks(t *testing.T, nodeCount int, faultName string, duration 
 func TestKnownIssueReturnAtTheEndOfTheResumeWindowFloodsTheNodes(t *testing.T) {
 	assertFailedChecks(t, smallNodeCount, "client-outage", resumeWindow-500*time.Millisecond, "client connections", "CPU seconds")
 }
-
