@@ -23,6 +23,8 @@ type Exchange struct {
 	Revision int64  `json:"revision"`
 	// ListsChanges asks for the records of all rooms that have changed since Revision. A vote then needs no Ownerships.
 	ListsChanges bool `json:"lists_changes,omitzero"`
+	// ListedRevision is the receiver's last ExchangeReply.ListedRevision, or 0. The changes up to it need not be listed again.
+	ListedRevision int64 `json:"listed_revision,omitzero"`
 	// Tag belongs to the receiver's driver.
 	Tag any `json:"-"`
 }
@@ -34,6 +36,8 @@ type ExchangeReply struct {
 	// HasAllChanges tells that Ownerships includes what Exchange.ListsChanges asks for. It is not set if that is
 	// too much, or by release 0.3.0.
 	HasAllChanges bool `json:"has_all_changes,omitzero"`
+	// ListedRevision, with HasAllChanges, is that of the receiver's watch.
+	ListedRevision int64 `json:"listed_revision,omitzero"`
 	// Forwarding lists the receiver's replicas that may still forward under an earlier epoch.
 	Forwarding []RoomID `json:"forwarding"`
 	// IsVoteRefused tells that the sender has been swept, and needs the store to extend its permit.
@@ -117,8 +121,12 @@ func (v *voter) sendExchanges() {
 // sendExchange forgets target if nothing is due.
 func (v *voter) sendExchange(target *exchangeTarget) {
 	target.voteRequestedAt, target.hasNamedVotedRooms = time.Time{}, false
+	exchange := Exchange{Incarnation: target.node.Incarnation, Sender: v.self.Incarnation, Revision: v.directory.revision}
 	if voter := v.directory.nodes[target.node.Incarnation]; voter != nil && target.isVoteDue {
 		target.voteRequestedAt, target.hasNamedVotedRooms = v.now, voter.needsVotedRooms
+		if voter.listedRevision > exchange.Revision {
+			exchange.ListedRevision = voter.listedRevision
+		}
 		if voter.needsVotedRooms {
 			for _, name := range v.listVotedRooms() {
 				target.rooms[name] = true
@@ -128,7 +136,6 @@ func (v *voter) sendExchange(target *exchangeTarget) {
 		delete(v.exchangeTargets, target.node.Incarnation)
 		return
 	}
-	exchange := Exchange{Incarnation: target.node.Incarnation, Sender: v.self.Incarnation, Revision: v.directory.revision}
 	exchange.ListsChanges, target.isVoteDue = !target.voteRequestedAt.IsZero(), false
 	for _, name := range slices.Sorted(maps.Keys(target.rooms)) {
 		exchange.Ownerships = append(exchange.Ownerships, v.directory.getOwnership(name))
@@ -144,7 +151,10 @@ func (v *voter) handleExchange(exchange Exchange) {
 	reply := ExchangeReply{Forwarding: v.listRetiringRooms(), IsVoteRefused: v.directory.refusesVote(exchange.Sender, exchange.Revision)}
 	reply.HasStore = v.isDirectoryCurrent()
 	if exchange.ListsChanges {
-		reply.Ownerships, reply.HasAllChanges = v.directory.listChanges(exchange.Revision)
+		reply.Ownerships, reply.HasAllChanges = v.directory.listChanges(max(exchange.Revision, exchange.ListedRevision))
+	}
+	if reply.HasAllChanges && len(reply.Ownerships) > 0 {
+		reply.ListedRevision = v.directory.revision
 	}
 	for _, received := range exchange.Ownerships {
 		if known := v.directory.getOwnership(received.Room); known.Epoch != received.Epoch {

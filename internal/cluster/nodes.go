@@ -38,6 +38,8 @@ type nodeEntry struct {
 	overloadHoldUntil time.Duration
 	// needsVotedRooms tells that the node's last vote lacked ExchangeReply.HasAllChanges, so a request must name the rooms.
 	needsVotedRooms bool
+	// listedRevision is its highest ExchangeReply.ListedRevision.
+	listedRevision int64
 }
 
 func newNodeEntry(record store.NodeRecord, now time.Duration) *nodeEntry {

@@ -95,6 +95,7 @@ func (v *voter) handleVoteResult(target *exchangeTarget, result ExchangeResult) 
 	if voter == nil {
 		return
 	}
+	voter.listedRevision = max(voter.listedRevision, result.Reply.ListedRevision)
 	if voter.needsVotedRooms = !result.Reply.HasAllChanges; voter.needsVotedRooms && !target.hasNamedVotedRooms {
 		target.isVoteDue, target.call.nextAt = true, 0
 	} else if !result.Reply.IsVoteRefused {

@@ -184,3 +184,17 @@ func TestVoterListsWhatItKnowsBeyondTheSendersWatch(t *testing.T) {
 	require.Equal(t, []string{"announced"}, rooms)
 	require.True(t, hasAllChanges)
 }
+
+func TestVoterListsAChangeOnlyUntilTheAskerHasConfirmedIt(t *testing.T) {
+	f := newFixture(t, peerA)
+	request := cluster.Exchange{Incarnation: localNode.Incarnation, Sender: peerA.Incarnation, Revision: f.watchRevision, ListsChanges: true}
+	for _, name := range []string{"first", "second"} {
+		f.claimRoom(cluster.RoomID{Name: name}, peerA)
+		f.effects = nil
+		f.stepAgent(request)
+		reply := filterEffects[cluster.SendExchangeReply](f)[0].Reply
+		require.Len(t, reply.Ownerships, 1)
+		require.Equal(t, name, reply.Ownerships[0].Room)
+		request.ListedRevision = reply.ListedRevision
+	}
+}
