@@ -30,4 +30,12 @@ All parts share a `view`: the time, the directory, the leases and the table of r
 The simulator's counts for 300 seeds were identical before and after the split into parts.
 
 ## Rules and timers
-COUNTS
+The aim was fewer of both than release 0.3.0 has, and **it was missed.** A timer is a constant of the type `time.Duration` under `internal/cluster`, outside tests.
+
+| | Release 0.3.0 | Before this work | With regions | After it |
+| --- | --- | --- | --- | --- |
+| Methods of `Agent` | 189 | 199 | | 55 |
+| Timers | 77 | 124 | 134 | 130 |
+
+The relay, the budget, measured load, hedged audio and regions have each brought their own, for behavior that the release lacks. The rules that went were the pairs and rounds of rebalancing, the target's second check of a move,
+and four of the [five head starts](stored-standby.md). Offers and returns added two.

@@ -5,7 +5,7 @@ In [the first run of the peak](peak-runs.md), one node's rooms went to 6 or 7 no
 Nothing moved a room because its node was overloaded. Rebalancing moved at most 8 rooms per node in 4 s, skipped pinned rooms, and shared a budget of 300 moves with the faults.
 
 Three functions of the agent chose planned moves, each with its own test of the target. `internal/cluster/planner` now makes these choices from one snapshot, and holds the budget. A node that takes a room from a running owner asks it too. Five such takeovers had four different conditions, and now share one.
-The drain's choice of targets is still in the agent.
+It also chooses the targets and the pace of a drain.
 
 ## Relief
 
@@ -74,3 +74,14 @@ The model had shown none of this, so it got links with dips, late and inexact sh
 | --- | --- | --- |
 | `noisy-links` | 17 `evacuation`, 5 `rebalance`, 2 `reclaim` | No claim |
 | `noisy-links-zone-pause`, which displaces 140 rooms | 32 `evacuation`, 125 `rebalance`, 5 `reclaim` | 2 `evacuation`, and 140 `return` within 5 s of the recovery |
+
+## Other findings of the peak
+
+| Finding | Cause | Change |
+| --- | --- | --- |
+| Joins took up to 164 s although most nodes had capacity | Probably the pins: a node that shed for lack of CPU time refused each new room that a token pinned to it, and four did so during the joins. The results do not name the slow joins' nodes | It sends that join to another node |
+| Owners discarded 670 transports in run 4 for an offer without an answer | The offer was late behind a full link | That shares the budget of relays |
+| Two sessions had not resumed at the end of run 4 | Both had been discarded in that way, 28 and 31 s earlier, by nodes whose links stayed full. Why their next attempts failed is not recorded | The same |
+| One violation of check 16 in run 1 | Not found. The client rolled back for a collision, and the checker had seen neither a crossing offer nor a reply. The history was not kept | None |
+| Each step visited every held `hello` | 2,000 cost 1 to 4 ms per step. At the peak, 99.8% of the steps during the zone's loss took under 10 ms | Above 256, only twice per tick |
+| On 12 real nodes, the slowest restores after one fault were those of rooms whose standby was on a starved host | A standby changed only for a failure or a stall | One room a second leaves a standby that has been overloaded for 5 s, while most partners are not |

@@ -22,7 +22,7 @@ A standby is **overtaken** if another node takes a failed owner's room while the
 | The five rules | 9,660 | 13 | 69,163 | 0 |
 | The stored standby, without any timer | 9,674 | 8 | 68,517 | 0 |
 | One wait on the store clock: 1.2 s if the `hello` names a standby, else 300 ms | 9,706 | 11 | 63,535 | 0 |
-| The same with 1.5 s, also for a join (chosen) | FINAL |
+| The same with 1.5 s, also for a join (chosen) | 9,702 | 11 | 62,530 | 0 |
 
 A first version of all three exempted the claim for an owner that is silent for 1.5 s. It failed 26 seeds, because a client has waited that long whenever the store returns.
 A test with real processes later found a case that the simulator had missed in all three: an owner without the store keeps answering, so the wait never ended. The age of its lease now ends it too.
