@@ -49,7 +49,7 @@ func (c *standbyChooser) assignStandby(running *runningRoom) {
 	}
 	c.setStandby(running, "")
 	if len(c.partners) > 0 {
-		c.setStandby(running, c.findSmallestShare(running.id.Name).URL)
+		c.setStandby(running, c.findSmallestShare(running.id.Name, c.listStandbyCandidates()).URL)
 	}
 }
 
@@ -57,31 +57,29 @@ func (c *standbyChooser) listStandbyCandidates() []*nodeEntry {
 	nodes := preferNodes(c.partners, isUnsuspected)
 	nodes = preferNodes(nodes, c.matchHighestRank(nodes))
 	// If most are full, the others would inherit far more than they can carry.
-	for _, matches := range []func(*nodeEntry) bool{c.isUntroubled, hasSpareCapacity} {
-		if preferred := filterNodes(nodes, matches); 2*len(preferred) >= len(nodes) {
-			return preferred
-		}
+	if withSpareCapacity := filterNodes(nodes, hasSpareCapacity); 2*len(withSpareCapacity) >= len(nodes) {
+		return withSpareCapacity
 	}
 	return nodes
 }
 
-func (c *standbyChooser) isUntroubled(node *nodeEntry) bool {
-	return hasSpareCapacity(node) && !node.wasRecentlyOverloaded(c.uptime)
-}
-
-// replaceOverloadedStandby gives the largest room whose standby has long been overloaded another one, if most candidates are untroubled.
-// It takes one room per call, because each of its clients needs a handshake.
+// replaceOverloadedStandby gives the largest room whose standby has long been overloaded another one, unless fewer partners have
+// stayed free of overload than are overloaded. It takes one room per call, because each of its clients needs a handshake.
 func (c *standbyChooser) replaceOverloadedStandby() {
+	isOverloaded := func(node *nodeEntry) bool {
+		return node != nil && node.Overloaded && c.uptime-node.overloadedSince >= planner.MinCauseDuration
+	}
 	rooms := c.listLargestRooms(func(running *runningRoom) bool {
-		node := c.peersByURL[running.standbyURL]
-		return node != nil && node.Overloaded && c.uptime-node.overloadedSince >= planner.MinCauseDuration && running.handoverTarget == nil
+		return isOverloaded(c.peersByURL[running.standbyURL]) && running.handoverTarget == nil
 	})
 	if len(rooms) == 0 || !c.isDirectoryCurrent() {
 		return
 	}
-	best, hasTroubledCandidate := c.findSmallestShare(rooms[0].id.Name), slices.ContainsFunc(c.listStandbyCandidates(), func(node *nodeEntry) bool { return !c.isUntroubled(node) })
-	if !hasTroubledCandidate && c.rankStandby(best) >= c.rankStandby(c.peersByURL[rooms[0].standbyURL]) {
-		c.setStandby(rooms[0], best.URL)
+	rank := c.rankStandby(c.peersByURL[rooms[0].standbyURL])
+	equals := filterNodes(c.partners, func(node *nodeEntry) bool { return c.rankStandby(node) >= rank && !node.isSuspected })
+	targets := filterNodes(equals, func(node *nodeEntry) bool { return hasSpareCapacity(node) && !node.wasRecentlyOverloaded(c.uptime) })
+	if len(targets) > 0 && len(targets) >= len(filterNodes(equals, isOverloaded)) {
+		c.setStandby(rooms[0], c.findSmallestShare(rooms[0].id.Name, targets).URL)
 		c.host.sendStatus(rooms[0])
 	}
 }
@@ -93,7 +91,7 @@ func (c *standbyChooser) spreadStandby(running *runningRoom) (changed bool) {
 		return false
 	}
 	c.setStandby(running, "")
-	best := c.findSmallestShare(running.id.Name)
+	best := c.findSmallestShare(running.id.Name, c.listStandbyCandidates())
 	if c.rankStandby(best) < c.rankStandby(current) || !c.shouldChangeStandby(running.load, current, best) {
 		best = current
 	}
@@ -102,9 +100,9 @@ func (c *standbyChooser) spreadStandby(running *runningRoom) (changed bool) {
 }
 
 // findSmallestShare returns the candidate whose share is the smallest part of its spare capacity.
-func (c *standbyChooser) findSmallestShare(roomName string) *nodeEntry {
+func (c *standbyChooser) findSmallestShare(roomName string, candidates []*nodeEntry) *nodeEntry {
 	compareHash := orderByHash(roomName)
-	return slices.MinFunc(c.listStandbyCandidates(), func(x, y *nodeEntry) int {
+	return slices.MinFunc(candidates, func(x, y *nodeEntry) int {
 		return cmp.Or(cmp.Compare(x.weighShare(c.shares[x.URL]), y.weighShare(c.shares[y.URL])), compareHash(x, y))
 	})
 }

@@ -172,6 +172,7 @@ func TestRecentlyOverloadedOwnerThatNoClientReachesLosesItsRoom(t *testing.T) {
 func TestNodeWithoutTheStoreRelaysToAnOwnerThatStartedLater(t *testing.T) {
 	f := newFixture(t, peerA)
 	f.renewalsFail, f.readsFail, f.isWatchStalled, f.probeReply = true, true, true, unheardReply
+	f.renewingPeers = append(f.renewingPeers, peerB)
 	f.setOwner(peerB, store.ClaimCreate)
 	answeredCount := 0
 	// peerA has the store, and tells only the records that it is asked for.
