@@ -85,10 +85,16 @@ func newFixture(t testing.TB, peers ...store.Node) *fixture {
 
 // startAgent is newFixture for a node that joins the cluster of roomStore.
 func startAgent(t testing.TB, roomStore *memstore.Store, peers ...store.Node) *fixture {
+	return startAgentInRegion(t, roomStore, "", peers...)
+}
+
+func startAgentInRegion(t testing.TB, roomStore *memstore.Store, region string, peers ...store.Node) *fixture {
 	f := &fixture{
 		t: t, now: time.Unix(1_800_000_000, 0), store: roomStore, watchRevision: roomStore.ListRecords().Revision,
 		replicaIDs: map[string]cluster.ReplicaID{}, renewingPeers: peers, probeOutcome: cluster.ProbeAlive,
-		agent: cluster.New(cluster.Config{Node: localNode, Host: localHost, Zone: localZone, Version: "v1.9.0", Capacity: capacity, ResumeWindow: protocol.DefaultResumeWindow}),
+		agent: cluster.New(cluster.Config{
+			Node: localNode, Host: localHost, Zone: localZone, Region: region, Version: "v1.9.0", Capacity: capacity, ResumeWindow: protocol.DefaultResumeWindow,
+		}),
 	}
 	f.stepAgent(cluster.DecodeWatchUpdate(f.store.ListRecords()))
 	for _, peer := range peers {

@@ -26,6 +26,8 @@ type nodeEntry struct {
 	refusal   refusal
 	// isSuspected lasts from a NodeSuspected to the NodeRecovered. isStuttering is that of the last NodeSuspected.
 	isSuspected, isStuttering bool
+	// suspectedAt is the time of the last NodeSuspected.
+	suspectedAt time.Time
 	// lateSince is the start of the last silence that a NodeLate has reported.
 	lateSince time.Duration
 	// isHeard is the value of the last NodeHeard.

@@ -100,6 +100,8 @@ func (a *Agent) advanceRegions() {
 	a.permit.SetStoreRoundTrip(a.leases.GetRoundTrip())
 	r.Update(func(yield func(placement.Node) bool) {
 		for _, node := range a.directory.nodes {
+			// A node that has renewed its lease since its heartbeats stopped is behind a firewall for UDP. Its region is not lost.
+			node.isSuspected = node.isSuspected && (r.isLocal(node) || node.isHeard || !node.renewedAt.After(node.suspectedAt))
 			if !yield(a.describeForPlacement(node)) {
 				return
 			}

@@ -61,6 +61,7 @@ func (input NodeSuspected) applyTo(a *Agent) {
 	if node == nil {
 		return
 	}
+	node.suspectedAt = a.now
 	if node.isSuspected, node.isStuttering = true, input.IsStuttering; input.IsStuttering {
 		a.takeovers.evacuateStutteringOwners()
 		return
