@@ -255,6 +255,10 @@ func (c *Client) recordAnswer(answered *attempt, message protocol.ServerMessage)
 	if s.sweep.answeredUntil = c.uptime + answerRetention; answered == nil {
 		return
 	}
+	// The recovery node waits only for the store. A second node would claim as well, and split the room's clients.
+	if message.Heartbeat != nil && !message.Heartbeat.Degraded && c.welcome != nil && answered.url == c.welcome.RecoveryURL {
+		s.sweep.pauseForRecoveryNode()
+	}
 	// A node that holds a Hello, or refuses it at once, reports the session to the owner.
 	if message.Heartbeat != nil && !message.Heartbeat.Degraded || message.Error != nil && !answered.replied {
 		c.keptAliveAt = c.now

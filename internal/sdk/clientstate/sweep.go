@@ -64,6 +64,13 @@ func (s *sweep) startWithRecoveryNode(isOwnerIsolated bool) {
 	s.spacing, s.isDue, s.isRecoveryNodeNext = recoveryDelay, isOwnerIsolated, true
 }
 
+// pauseForRecoveryNode delays the second dial until servedSweepDelay after the first.
+func (s *sweep) pauseForRecoveryNode() {
+	if s.dialedAt == s.startedAt {
+		s.spacing = servedSweepDelay
+	}
+}
+
 func (s *sweep) getNextDialTime(now time.Duration, isServed bool) time.Duration {
 	switch {
 	case s.isDue:

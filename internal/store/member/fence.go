@@ -13,8 +13,8 @@ import (
 // leader has verified therefore moves the cluster to a fence term, above every term in use, before it opens a link.
 // This file has the rules, restart.go applies them, and journal/bugs/store-double-vote.md says why they are safe.
 
-// termMargin exceeds the number of elections that an absent member can have started unknown to a majority. Each
-// takes an election timeout and the pre-votes of a majority, so this many take 19 days or more.
+// termMargin exceeds the number of terms that an absent member can have started unknown to a majority. Every three
+// take an election timeout and the pre-votes of a majority, so this many take 6 days or more.
 const termMargin = 1 << 24
 
 // selectFenceTerm returns a term above any that the disk of self can have forgotten. now matters only if the
@@ -94,7 +94,7 @@ func newTermMessage(memberID, term uint64) *raftpb.Message {
 	return &raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), From: &memberID, To: &memberID, Term: &term}
 }
 
-// newReelectionMessage returns a message after which memberID, the leader of term, steps down and campaigns at once, as
+// newReelectionMessage returns a message after which memberID, the leader or a candidate of term, steps down and campaigns at once, as
 // the target of a leadership transfer does. It campaigns in term+2, so Raft ignores a duplicate.
 func newReelectionMessage(memberID, term uint64) *raftpb.Message {
 	return &raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: &memberID, To: &memberID, Term: new(term + 1)}

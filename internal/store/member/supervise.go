@@ -34,6 +34,7 @@ func (m *member) superviseServer(ctx context.Context, running *server) error {
 		if err := m.catchUp(ctx, running); err != nil {
 			return err
 		}
+		tasks.Go(func() error { running.resolveSplitVotes(ctx); return nil })
 		if err := m.verifyDatabase(ctx, running); err != nil {
 			return err
 		}

@@ -7,7 +7,14 @@ import { findLink, hasReceivedWithin, isReady } from "./link.js";
 import type { Attempt, Client, Search, Target } from "./model.js";
 import { isOwnerResponsive, observeEpoch } from "./primary.js";
 import { isProbing } from "./probe.js";
-import { advanceSweep, ANSWER_RETENTION_MS, createSweep, startWithRecoveryNode, SWEEP_DELAY_MS } from "./sweep.js";
+import {
+  advanceSweep,
+  ANSWER_RETENTION_MS,
+  createSweep,
+  pauseForRecoveryNode,
+  startWithRecoveryNode,
+  SWEEP_DELAY_MS,
+} from "./sweep.js";
 import { addJitter, addSuspect, addTarget, isLikely, isServed, needsHello } from "./targets.js";
 import { ABANDON_TIMEOUT_MS, FIRST_RETRY_DELAY_MS, REDIAL_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
 
@@ -122,6 +129,8 @@ export function recordAnswer(
   if (!search) return;
   search.sweep.answeredUntil = uptime + ANSWER_RETENTION_MS;
   if (!answered) return;
+  // The recovery node waits only for the store. A second node would claim as well, and split the room's clients.
+  if (heartbeat && !heartbeat.degraded && answered.url === client.welcome?.recovery_url) pauseForRecoveryNode(search.sweep);
   // A node that holds a hello, or refuses it at once, reports the session to the owner.
   if (heartbeat ? !heartbeat.degraded : error && !answered.hasReplied) client.keptAliveTime = client.now;
   const { contact } = search;

@@ -48,6 +48,11 @@ export function startWithRecoveryNode(sweep: Sweep, isOwnerIsolated: boolean): v
   sweep.isRecoveryNodeNext = true;
 }
 
+/** Delays the second dial until `SERVED_SWEEP_DELAY_MS` after the first. */
+export function pauseForRecoveryNode(sweep: Sweep): void {
+  if (sweep.dialedAt === sweep.startedAt) sweep.spacing = SERVED_SWEEP_DELAY_MS;
+}
+
 /**
  * Runs when a silent transport works again, as after an outage of the client's network. The owner then has a new head
  * start, and the dials of other nodes end before they cost a handshake.

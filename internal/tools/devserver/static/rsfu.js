@@ -2196,6 +2196,9 @@ function startWithRecoveryNode(sweep, isOwnerIsolated) {
   sweep.isDue = isOwnerIsolated;
   sweep.isRecoveryNodeNext = true;
 }
+function pauseForRecoveryNode(sweep) {
+  if (sweep.dialedAt === sweep.startedAt) sweep.spacing = SERVED_SWEEP_DELAY_MS;
+}
 function redialOwner(client) {
   const { search, uptime } = client;
   if (!search || search.onlyUrl) return;
@@ -2339,6 +2342,7 @@ function recordAnswer(client, answered, { epoch = 0, error, heartbeat }) {
   if (!search) return;
   search.sweep.answeredUntil = uptime + ANSWER_RETENTION_MS;
   if (!answered) return;
+  if (heartbeat && !heartbeat.degraded && answered.url === client.welcome?.recovery_url) pauseForRecoveryNode(search.sweep);
   if (heartbeat ? !heartbeat.degraded : error && !answered.hasReplied) client.keptAliveTime = client.now;
   const { contact } = search;
   if (!contact || contact.url === answered.url || uptime - contact.answeredAt >= ANSWER_RETENTION_MS) {
