@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -21,12 +22,13 @@ import (
 const defaultDevDirectory = ".rsfu-dev"
 
 type devCommand struct {
-	Nodes        int           `default:"3" help:"Number of nodes."`
-	StoreMembers int           `default:"3" help:"Number of store members."`
-	Regions      int           `placeholder:"COUNT" help:"Number of regions, region-0 and so on, among which the nodes and members are divided. Default: none."`
-	RegionRTT    time.Duration `default:"80ms" help:"Round-trip time between two regions."`
-	Directory    string        `default:".rsfu-dev" help:"Directory for the key, which is kept across runs, and for the logs and store data, which are not."`
-	FirstPort    int           `default:"7880" help:"First of the consecutive TCP ports, three for each node and two for each store member. The classroom uses the port below it. 0 chooses free ports."`
+	Nodes        int             `default:"3" help:"Number of nodes."`
+	StoreMembers int             `default:"3" help:"Number of store members."`
+	Regions      int             `placeholder:"COUNT" help:"Number of regions, region-0 and so on, among which the nodes and members are divided. Default: none."`
+	RegionRTT    time.Duration   `default:"80ms" help:"Round-trip time between two regions."`
+	ClientRTT    []time.Duration `placeholder:"DURATION" help:"Round-trip time from every client to each region, such as 10ms,90ms,90ms. It needs the loopback address 127.0.0.2. Default: none."`
+	Directory    string          `default:".rsfu-dev" help:"Directory for the key, which is kept across runs, and for the logs and store data, which are not."`
+	FirstPort    int             `default:"7880" help:"First of the consecutive TCP ports, three for each node and two for each store member. The classroom uses the port below it. 0 chooses free ports."`
 
 	NodeArguments []string `arg:"" optional:"" help:"Flags of rsfu server for every node, after --."`
 }
@@ -42,6 +44,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		NodeCount:        c.Nodes,
 		StoreMemberCount: c.StoreMembers,
 		Regions:          layout.Regions{Count: c.Regions, RTT: c.RegionRTT},
+		ClientRTTs:       c.ClientRTT,
 		FirstPort:        c.FirstPort,
 		NodeArguments:    c.NodeArguments,
 	})
@@ -57,7 +60,7 @@ func (c *devCommand) serveClassroom(ctx context.Context, cluster *localcluster.C
 		return err
 	}
 	defer etcd.Close()
-	config := devserver.Config{Key: cluster.Key, WatchStore: etcd.Watch}
+	config := devserver.Config{Key: cluster.Key, WatchStore: etcd.Watch, Region: c.findNearestRegion()}
 	for _, node := range cluster.Nodes {
 		config.Nodes = append(config.Nodes, devserver.Node{Name: node.Name, URL: node.URL, AdminURL: node.AdminURL, Process: node})
 	}
@@ -67,6 +70,18 @@ func (c *devCommand) serveClassroom(ctx context.Context, cluster *localcluster.C
 	}
 	c.printSummary(cluster, server.URL())
 	return server.Serve(ctx)
+}
+
+// findNearestRegion returns "" without regions.
+func (c *devCommand) findNearestRegion() string {
+	switch {
+	case c.Regions == 0:
+		return ""
+	case len(c.ClientRTT) == 0:
+		return layout.FormatRegion(0)
+	default:
+		return layout.FormatRegion(slices.Index(c.ClientRTT, slices.Min(c.ClientRTT)))
+	}
 }
 
 func (c *devCommand) printSummary(cluster *localcluster.Cluster, classroomURL string) {

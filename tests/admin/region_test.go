@@ -14,7 +14,9 @@ import (
 
 // The store and node-0 to node-2 are in region-0, which therefore stays up.
 func TestRoomRunsInTheRegionOfItsTokenAndReturnsAfterThatHasCrashed(t *testing.T) {
-	c := startClusterWithConfig(t, localcluster.Config{NodeCount: 5, Regions: layout.Regions{Count: 2, RTT: 20 * time.Millisecond}})
+	c := startClusterWithConfig(t, localcluster.Config{
+		NodeCount: 5, Regions: layout.Regions{Count: 2, RTT: 20 * time.Millisecond}, ClientRTTs: []time.Duration{20 * time.Millisecond, 0},
+	})
 	join := func(identity string) *participant {
 		return c.joinWithToken(strings.TrimSpace(c.runCommand("token", "--room", roomName, "--identity", identity, "--region", "region-1")))
 	}

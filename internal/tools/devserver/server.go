@@ -35,6 +35,8 @@ var embeddedFiles embed.FS
 type Config struct {
 	Key   auth.Key
 	Nodes []Node
+	// Region, if set, is where the classroom's rooms run.
+	Region string
 	// WatchStore is store.Store.Watch.
 	WatchStore func(ctx context.Context, handle func(store.Update)) error
 }

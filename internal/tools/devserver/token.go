@@ -43,7 +43,9 @@ func (s *Server) handleToken(response http.ResponseWriter, request *http.Request
 		http.Error(response, "request body: "+err.Error(), http.StatusBadRequest)
 		return
 	}
-	token, err := s.config.Key.Sign(body.buildClaims())
+	claims := body.buildClaims()
+	claims.Region = s.config.Region
+	token, err := s.config.Key.Sign(claims)
 	if err != nil {
 		http.Error(response, err.Error(), http.StatusBadRequest)
 		return

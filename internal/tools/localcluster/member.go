@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/store/member"
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 )
 
 // Member is an `rsfu store` process.
@@ -29,7 +30,7 @@ func (c *Cluster) createMembers(addresses []listenAddresses) (err error) {
 		return err
 	}
 	names := make([]string, len(addresses))
-	proxies := make([][]proxyStarter, len(addresses))
+	proxies := make([][]netem.ProxyConfig, len(addresses))
 	for i := range addresses {
 		names[i] = fmt.Sprintf("store-%d", i)
 		address := addresses[i].peer
@@ -45,7 +46,7 @@ func (c *Cluster) createMembers(addresses []listenAddresses) (err error) {
 	}
 	for i, name := range names {
 		c.Members = append(c.Members, c.newMember(name, name, addresses[i], c.memberList))
-		c.Members[i].proxyStarters = proxies[i]
+		c.Members[i].proxies = proxies[i]
 	}
 	return nil
 }

@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"net/http"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/layout"
 )
 
@@ -37,15 +39,18 @@ func formatNodeName(index int) string {
 
 // nodeRoutes are the addresses of a node's links, with any proxies on them.
 type nodeRoutes struct {
-	advertisedPeerAddress string
-	storeEndpoints        []string
-	proxyStarters         []proxyStarter
+	clientAddress, advertisedPeerAddress string
+	mediaArguments                       []string
+	storeEndpoints                       []string
+	proxies                              []netem.ProxyConfig
 }
 
-func (c *Cluster) routeNode(index int, peerAddress string) (routes nodeRoutes, err error) {
+func (c *Cluster) routeNode(index int, addresses listenAddresses) (routes nodeRoutes, err error) {
+	routes.clientAddress, routes.mediaArguments = addresses.client, []string{"--media-port", "0"}
 	router, region := cmp.Or[Router](c.config.Router, directRouter{}), c.config.Regions.GetNodeRegion(index, c.config.NodeCount)
-	if peerAddress, err = router.RoutePeer(index, peerAddress); err == nil {
-		routes.advertisedPeerAddress, routes.proxyStarters, err = c.network.routePeerPort(region, peerAddress)
+	peerAddress, err := router.RoutePeer(index, addresses.peer)
+	if err == nil {
+		routes.advertisedPeerAddress, routes.proxies, err = c.network.routePeerPort(region, peerAddress)
 	}
 	if err != nil {
 		return routes, fmt.Errorf("route the peer port of %s: %w", formatNodeName(index), err)
@@ -60,12 +65,15 @@ func (c *Cluster) routeNode(index int, peerAddress string) (routes nodeRoutes, e
 		}
 		routes.storeEndpoints = append(routes.storeEndpoints, endpoint)
 	}
-	return routes, nil
+	if rtts := c.config.ClientRTTs; len(rtts) > 0 && rtts[region] > 0 {
+		err = c.network.routeClients(&routes, rtts[region])
+	}
+	return routes, err
 }
 
 func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 	name := formatNodeName(index)
-	routes, err := c.routeNode(index, addresses.peer)
+	routes, err := c.routeNode(index, addresses)
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +81,7 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	arguments := append([]string{
+	arguments := slices.Concat([]string{
 		"server", "--name", name,
 		"--listen", addresses.client,
 		"--peer-listen", addresses.peer,
@@ -81,11 +89,10 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 		"--advertise-peer-url", "http://" + routes.advertisedPeerAddress,
 		"--store", strings.Join(routes.storeEndpoints, ","),
 		"--key-file", c.KeyPath,
-		"--media-port", "0",
-	}, c.config.NodeArguments...)
+	}, routes.mediaArguments, c.config.NodeArguments)
 	isReady := func(ctx context.Context) bool { return isNodeReady(ctx, addresses.client) }
 	process := newProcess(c.config, name, arguments, isReady)
-	process.proxyStarters = routes.proxyStarters
+	process.proxies = routes.proxies
 	coreCount := cmp.Or(c.config.NodeCoreCount, computeFairCoreCount(runtime.GOMAXPROCS(0), c.config.NodeCount))
 	process.environment = append(process.environment, fmt.Sprintf("GOMAXPROCS=%d", coreCount), "RSFU_STATE_DIRECTORY="+c.config.Directory)
 	if c.config.ZoneCount > 0 {
@@ -100,7 +107,7 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 	return &Node{
 		Process:     process,
 		Region:      region,
-		URL:         "ws://" + addresses.client,
+		URL:         "ws://" + routes.clientAddress,
 		PeerAddress: addresses.peer,
 		AdminURL:    "http://" + adminAddress,
 	}, nil

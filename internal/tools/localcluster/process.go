@@ -13,6 +13,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 )
 
 const (
@@ -28,10 +30,11 @@ type Process struct {
 	// LogPath receives the standard output and error of every run.
 	LogPath string
 
-	environment   []string
-	arguments     []string
-	isReady       func(context.Context) bool
-	proxyStarters []proxyStarter
+	environment []string
+	arguments   []string
+	isReady     func(context.Context) bool
+	// proxies last for each run, so that a dead process refuses connections and datagrams.
+	proxies []netem.ProxyConfig
 
 	mutex  sync.Mutex
 	binary string
@@ -125,7 +128,7 @@ func (p *Process) launchRun() (*processRun, error) {
 	command.Env = p.environment
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, newProcessAttributes()
 	run := &processRun{command: command, exited: make(chan struct{})}
-	if run.closeProxies, err = startProxies(p.proxyStarters); err != nil {
+	if run.closeProxies, err = startProxies(p.proxies); err != nil {
 		return nil, err
 	}
 	started := make(chan error)

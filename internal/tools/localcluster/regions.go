@@ -3,6 +3,7 @@ package localcluster
 import (
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
 )
@@ -35,11 +36,8 @@ func newRegionNetwork(config Config) *regionNetwork {
 	return n
 }
 
-// proxyStarter starts a proxy that lasts for one run of a process, so that a dead process refuses connections and datagrams.
-type proxyStarter func() (*netem.Proxy, error)
-
 // routePeerPort returns the address to advertise for the peer port of a process in region, and the proxies that serve it.
-func (n *regionNetwork) routePeerPort(region int, peerAddress string) (address string, proxies []proxyStarter, err error) {
+func (n *regionNetwork) routePeerPort(region int, peerAddress string) (address string, proxies []netem.ProxyConfig, err error) {
 	if n == nil {
 		return peerAddress, nil, nil
 	}
@@ -51,15 +49,33 @@ func (n *regionNetwork) routePeerPort(region int, peerAddress string) (address s
 		}
 		return nil
 	}
-	return address, []proxyStarter{func() (*netem.Proxy, error) { return netem.StartProxy(config) }}, err
+	return address, []netem.ProxyConfig{config}, err
 }
 
 // routeMember is routePeerPort for a member, whose Raft requests name the address that it advertises.
-func (n *regionNetwork) routeMember(region int, peerAddress string) (address string, proxies []proxyStarter, err error) {
+func (n *regionNetwork) routeMember(region int, peerAddress string) (address string, proxies []netem.ProxyConfig, err error) {
 	if address, proxies, err = n.routePeerPort(region, peerAddress); n != nil {
 		n.sourceRegions[address] = region
 	}
 	return address, proxies, err
+}
+
+// hiddenMediaIP is bound by a node behind a proxy for clients, which needs the node's port number on 127.0.0.1.
+const hiddenMediaIP = "127.0.0.2"
+
+// routeClients adds proxies with rtt in front of the signaling and the media of a node to routes.
+func (n *regionNetwork) routeClients(routes *nodeRoutes, rtt time.Duration) error {
+	signaling := netem.ProxyConfig{Target: routes.clientAddress, Gate: &netem.Gate{}, RTT: rtt}
+	addresses, err := n.ports.allocateAddresses(1)
+	if err != nil {
+		return err
+	}
+	signaling.ListenAddress, routes.clientAddress = addresses[0].client, addresses[0].client
+	_, port, _ := strings.Cut(addresses[0].peer, ":")
+	media := netem.ProxyConfig{Target: hiddenMediaIP + ":" + port, ListenAddress: addresses[0].peer, Gate: &netem.Gate{}, RTT: rtt, RelaysMedia: true}
+	routes.mediaArguments = []string{"--media-port", port, "--media-ip", hiddenMediaIP, "--advertise-media-ip", "127.0.0.1", "--advertise-url", "ws://" + routes.clientAddress}
+	routes.proxies = append(routes.proxies, signaling, media)
+	return nil
 }
 
 // routeStore returns the address at which a node in nodeRegion reaches a member in memberRegion.
@@ -87,16 +103,16 @@ func (n *regionNetwork) close() error {
 	return n.ports.releasePorts()
 }
 
-// startProxies starts all of starters or none.
-func startProxies(starters []proxyStarter) (closeAll func(), err error) {
+// startProxies starts all of configs or none.
+func startProxies(configs []netem.ProxyConfig) (closeAll func(), err error) {
 	var proxies []*netem.Proxy
 	closeAll = func() {
 		for _, proxy := range proxies {
 			proxy.Close()
 		}
 	}
-	for _, start := range starters {
-		proxy, err := start()
+	for _, config := range configs {
+		proxy, err := netem.StartProxy(config)
 		if err != nil {
 			closeAll()
 			return nil, fmt.Errorf("connect the regions: %w", err)

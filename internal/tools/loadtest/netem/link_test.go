@@ -236,3 +236,18 @@ func TestRateLimitOfADestinationIsSharedByAllLinks(t *testing.T) {
 	writeText(t, secondServer, "delivered")
 	requireText(t, second, "delivered")
 }
+
+func TestDistantDestinationAddsToTheRTT(t *testing.T) {
+	const addedRTT = 60 * time.Millisecond
+	runForEachSocketType(t, func(t *testing.T, profile Profile, network string) {
+		link := newTestLink(t, profile, &Gate{})
+		link.FindAddedRTT = func(*Gate) time.Duration { return addedRTT }
+		client, server := connectPair(t, link, network)
+		sentAt := time.Now()
+		writeText(t, client, "request")
+		requireText(t, server, "request")
+		writeText(t, server, "reply")
+		requireText(t, client, "reply")
+		require.GreaterOrEqual(t, time.Since(sentAt), profile.RTT+addedRTT)
+	})
+}

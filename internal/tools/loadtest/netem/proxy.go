@@ -32,6 +32,8 @@ type ProxyConfig struct {
 	// RelaysDatagrams also relays UDP to Target, at the same port numbers, in that direction only and without RTT.
 	// The first line of a datagram names its source, for SourceGates and FindDistantLink.
 	RelaysDatagrams bool
+	// RelaysMedia also relays UDP, but in both directions and with RTT.
+	RelaysMedia bool
 	// InterceptData, if set, gets each read from a source. The target does not get those for which it returns true.
 	InterceptData func(data []byte) bool
 }
@@ -53,13 +55,15 @@ type Proxy struct {
 
 // StartProxy starts to listen.
 func StartProxy(config ProxyConfig) (*Proxy, error) {
-	listener, socket, err := listenOnPort(cmp.Or(config.ListenAddress, "127.0.0.1:0"), config.RelaysDatagrams)
+	listener, socket, err := listenOnPort(cmp.Or(config.ListenAddress, "127.0.0.1:0"), config.RelaysDatagrams || config.RelaysMedia)
 	if err != nil {
 		return nil, fmt.Errorf("start proxy for %s: %w", config.Target, err)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &Proxy{config: config, listener: listener, cancel: cancel}
-	if socket != nil {
+	if config.RelaysMedia {
+		p.goroutines.Go(func() { p.relayFlows(ctx, socket) })
+	} else if socket != nil {
 		p.goroutines.Go(func() { p.relayDatagrams(ctx, socket) })
 	}
 	p.goroutines.Go(func() {
