@@ -8,7 +8,7 @@ import (
 )
 
 // Two followers whose timeouts end within half a round trip of each other both become candidates, and both wait another
-// election timeout. Between regions that happens in about one election of five. A candidate therefore campaigns again as
+// election timeout. Between regions that happens in about one election of ten. A candidate therefore campaigns again as
 // soon as its votes are overdue, and the members take turns. journal/decisions/regions.md has the measurements.
 const (
 	electionPollInterval = 10 * time.Millisecond

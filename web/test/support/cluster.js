@@ -17,10 +17,15 @@ const runCommand = promisify(execFile);
 
 /** An `rsfu dev` process, controlled through the API of its classroom. */
 export class DevCluster {
-  static async start(...nodeArguments) {
+  static start(...nodeArguments) {
+    return DevCluster.startWith([], nodeArguments);
+  }
+
+  /** `devArguments` are flags of `rsfu dev` itself. */
+  static async startWith(devArguments, nodeArguments) {
     const directory = await mkdtemp(join(tmpdir(), "rsfu-browser-"));
     const commandArguments = ["dev", "--first-port=0", "--store-members=1", `--directory=${directory}`];
-    commandArguments.push("--", `--media-ip=${MEDIA_IP}`, ...nodeArguments);
+    commandArguments.push(...devArguments, "--", `--media-ip=${MEDIA_IP}`, ...nodeArguments);
     const child = spawn(RSFU_BINARY, commandArguments, { stdio: ["ignore", "pipe", "inherit"] });
     const exited = once(child, "exit");
     let url;

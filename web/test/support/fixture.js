@@ -10,6 +10,8 @@ import { startSite } from "./site.js";
 /** A cluster, a browser, and the pages of one room at a time. */
 export class Fixture {
   room = randomUUID();
+  /** Flags of `rsfu dev`, if they are set before `start`. */
+  devArguments = [];
   #pages = [];
   #relays = [];
   #chromiumArguments;
@@ -20,7 +22,7 @@ export class Fixture {
 
   async start(...nodeArguments) {
     this.site = await startSite();
-    this.cluster = await DevCluster.start(...nodeArguments);
+    this.cluster = await DevCluster.startWith(this.devArguments, nodeArguments);
     this.browser = await launchBrowser(this.#chromiumArguments);
   }
 
