@@ -34,6 +34,7 @@ type loadRunCommand struct {
 	Scenario      string     `arg:"" help:"A scenario file, or the name of a built-in scenario."`
 	Output        reportFlag `embed:""`
 	HTML          string     `placeholder:"FILE" help:"Also write the result to this file as a self-contained page with plots."`
+	Samples       string     `placeholder:"FILE" help:"Write the raw samples to this file, for load merge."`
 	History       string     `placeholder:"DIRECTORY" help:"Keep the history and the process logs in this directory."`
 	Seed          *int64     `placeholder:"N" help:"Override the scenario's seed."`
 	Encoder       string     `placeholder:"MODEL" enum:",ideal,immediate,browser" default:"" help:"Override the encoder model of every group: ideal, immediate or browser."`
@@ -67,7 +68,7 @@ func (c *loadRunCommand) runAndPrint(ctx context.Context, format func(*report.Re
 		return err
 	}
 	if err := errors.Join(prepareOutputPath("--report", c.Output.Report), prepareOutputPath("--html", c.HTML),
-		prepareOutputPath("--cpu-profile", c.CPUProfile), prepareOutputPath("--samples", c.Remote.Samples)); err != nil {
+		prepareOutputPath("--cpu-profile", c.CPUProfile), prepareOutputPath("--samples", c.Samples)); err != nil {
 		return err
 	}
 	options, err := c.buildOptions()
@@ -79,7 +80,17 @@ func (c *loadRunCommand) runAndPrint(ctx context.Context, format func(*report.Re
 		return err
 	}
 	fmt.Print(format(&result))
-	return errors.Join(c.Output.writeReport(&result), c.writeHTML(&result), c.Remote.writeSamples(&result))
+	return errors.Join(c.Output.writeReport(&result), c.writeHTML(&result), c.writeSamples(&result))
+}
+
+func (c *loadRunCommand) writeSamples(result *report.Report) error {
+	if c.Samples == "" {
+		return nil
+	}
+	if err := result.WriteSamples(c.Samples); err != nil {
+		return fmt.Errorf("--samples: %w", err)
+	}
+	return nil
 }
 
 func (c *loadRunCommand) writeHTML(result *report.Report) error {

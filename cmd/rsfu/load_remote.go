@@ -39,7 +39,6 @@ type remoteFlags struct {
 	StartTime         time.Time     `placeholder:"RFC3339" help:"Start the measured phase at this time. Rooms that are not ready by then are reported apart."`
 	SettleTimeout     time.Duration `placeholder:"DURATION" help:"Limit each of the three waits after the measured phase: for joins, for the rooms to settle, and for the audit. At least 20s. Default: 1m."`
 	ExternalFaults    bool          `help:"Record the node and store events, which another program injects on the same schedule."`
-	Samples           string        `placeholder:"FILE" help:"Write the raw samples to this file, for load merge."`
 }
 
 // buildRemote returns nil without --url.
@@ -81,16 +80,6 @@ func (f remoteFlags) chooseRoomPrefix() string {
 		return ""
 	}
 	return cmp.Or(f.RoomPrefix, "load-"+strings.ToLower(rand.Text()[:randomPrefixLength])+"-")
-}
-
-func (f remoteFlags) writeSamples(result *report.Report) error {
-	if f.Samples == "" {
-		return nil
-	}
-	if err := result.WriteSamples(f.Samples); err != nil {
-		return fmt.Errorf("--samples: %w", err)
-	}
-	return nil
 }
 
 type loadMergeCommand struct {
