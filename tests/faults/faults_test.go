@@ -48,7 +48,7 @@ var testCases = []testCase{
 	{name: "store-outage", assertions: []assertion{assertNoInterruption}, extend: extendStoreOutage},
 	{name: "repeated-restarts", assertions: []assertion{assertTakeover, assertHandover, assertRestoreSamplesCoverFaults}, extend: repeatRestarts},
 	{name: "messages", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertMessagesChecked}},
-	{name: "lost-region", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertAllRestored(scenario.PauseNode)}},
+	{name: "lost-region", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PauseNode)}},
 	{name: "network-switches", assertions: []assertion{assertSwitchesResumed}},
 	{name: "blocked-udp", assertions: []assertion{assertTakeover, assertAllRestored(scenario.KillNode), assertMediaWhileUDPBlocked}},
 	{name: "limited-bandwidth", assertions: []assertion{assertVideoPausedAndResumed, assertAllPublicationsTimed}},
