@@ -95,7 +95,7 @@ func (m *peerMirror) AppendUplinks(uplinks []mirror.UplinkState) []mirror.Uplink
 		t := u.track
 		state := mirror.UplinkState{
 			Uplink:       mirror.Uplink{Stream: u.Stream(), Muted: t.source != u},
-			Progress:     mirror.Progress{NextIndex: u.getCheckpointIndex(), FrameNumbers: u.frameNumbers},
+			Progress:     u.getProgress(),
 			Measurements: mirror.Measurements{Clock: u.GetClockSnapshot(m.peer.router.now)},
 		}
 		if t.source == u {

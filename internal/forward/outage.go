@@ -22,15 +22,15 @@ const (
 
 // outage describes the packets that an inherited uplink's publisher has sent since the checkpoint, and which may be forwarded.
 type outage struct {
-	// firstIndex is the checkpoint's, which the standby got at startedAt.
-	firstIndex             uint64
-	startedAt, inheritedAt time.Time
-	requestCount           int
+	// firstIndex is the checkpoint's, which the standby got at startedAt. The packets below pushedIndex only serve requests.
+	firstIndex, pushedIndex uint64
+	startedAt, inheritedAt  time.Time
+	requestCount            int
 	// bitrate is the checkpoint's. The uplink's meter keeps it until the resent packets have arrived.
 	bitrate float64
 	// firstPacketAt is zero until a packet has arrived.
 	nextRequestAt, firstPacketAt time.Time
-	// fetchedIndexes are those below firstIndex that a subscriber has requested.
+	// fetchedIndexes are those below pushedIndex that a subscriber has requested.
 	fetchedIndexes []uint64
 }
 
@@ -117,8 +117,10 @@ func (d *downlink) fetchPacket(sequenceNumber uint16) {
 	now, o := u.peer.router.now, u.outage
 	index, found := d.FindSourceIndex(sequenceNumber)
 	switch {
-	case !found || index >= o.firstIndex || now.Sub(o.inheritedAt) >= rtpstream.MaxRepairAge || slices.Contains(o.fetchedIndexes, index):
-	case o.firstIndex-index > rtpstream.MaxFetchCount || u.Stream().IsVideo() && !u.peer.session.RepeatsDatagrams:
+	case !found || index >= o.pushedIndex || now.Sub(o.inheritedAt) >= rtpstream.MaxRepairAge || slices.Contains(o.fetchedIndexes, index):
+	case index >= o.firstIndex:
+		o.fetchedIndexes = append(o.fetchedIndexes, index)
+	case o.pushedIndex-index > rtpstream.MaxFetchCount || u.Stream().IsVideo() && !u.peer.session.RepeatsDatagrams:
 		if u.Stream().IsVideo() && u.RandomAccessIndex() < o.firstIndex {
 			d.requestKeyframe()
 		}

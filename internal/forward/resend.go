@@ -1,8 +1,10 @@
 package forward
 
 import (
+	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
@@ -13,8 +15,6 @@ const (
 	lossyHorizon = 500 * time.Millisecond
 	// lossDetectionTime covers the frame interval after which a receiver sees a gap, and its wait for reordering.
 	lossDetectionTime = 100 * time.Millisecond
-	// maxOpenRepairLag bounds the packets that one subscriber's requests add to an outage.
-	maxOpenRepairLag = 128
 )
 
 // openRepair is the lowest packet of a video whose retransmission a subscriber may lose, and request again until expiresAt.
@@ -31,28 +31,42 @@ func (d *downlink) recordRepair(sequenceNumber uint16) {
 	}
 }
 
-// getCheckpointIndex returns the first packet of u that the standby is to request at a takeover. That includes the video
-// whose repair a subscriber may not have finished, unless the publisher is a browser, which has forgotten it.
-func (u *uplink) getCheckpointIndex() uint64 {
-	index := u.GetRepairStart()
+// getProgress returns the checkpoint of u. Its RepairCount covers the video whose repair a subscriber may not have finished,
+// unless the publisher is a browser, which has forgotten that.
+func (u *uplink) getProgress() mirror.Progress {
+	now, progress := u.peer.router.now, mirror.Progress{NextIndex: u.GetRepairStart(), FrameNumbers: u.frameNumbers}
 	if !u.Stream().IsVideo() || !u.peer.session.RepeatsDatagrams || u.track.source != u {
-		return index
+		return progress
 	}
-	if u.peer.router.now.Before(u.openRepair.expiresAt) && u.openRepair.index+maxOpenRepairLag >= index {
-		index = min(index, u.openRepair.index)
+	firstIndex := progress.NextIndex
+	if now.Before(u.openRepair.expiresAt) {
+		firstIndex = min(firstIndex, u.openRepair.index)
 	}
-	var repairTime time.Duration
-	for _, d := range u.track.downlinks {
+	if repairTime := u.track.getRepairTime(); repairTime > 0 {
+		if gap, found := u.cache.FindGap(now, repairTime); found {
+			firstIndex = min(firstIndex, gap.FirstIndex)
+		}
+	}
+	if count := min(progress.NextIndex-firstIndex, rtpstream.MaxFetchCount); count > 0 {
+		// No subscriber would notice the loss of the last packet.
+		progress.NextIndex, progress.RepairCount = progress.NextIndex-1, uint8(count-1)
+	}
+	return progress
+}
+
+// getRepairTime returns how long the slowest of the subscribers that have recently lost a packet takes to request one, or 0.
+func (t *track) getRepairTime() (repairTime time.Duration) {
+	for _, d := range t.downlinks {
 		if p := d.peer; p.repairHorizon >= lossyHorizon {
 			repairTime = max(repairTime, min(p.session.RoundTripTime+lossDetectionTime, lossyHorizon))
 		}
 	}
-	if repairTime > 0 {
-		if gap, found := u.cache.FindGap(u.peer.router.now, repairTime); found {
-			return min(index, gap.FirstIndex)
-		}
-	}
-	return index
+	return repairTime
+}
+
+// isOnlyForRepairs reports whether the previous replica has forwarded the packet with index, and no subscriber has requested it.
+func (u *uplink) isOnlyForRepairs(index uint64) bool {
+	return u.isResending && index < u.outage.pushedIndex && !slices.Contains(u.outage.fetchedIndexes, index)
 }
 
 // protectResentPacket makes d send packet twice if that belongs to an outage.

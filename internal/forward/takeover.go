@@ -121,7 +121,8 @@ func (t *takeover) mayResend() bool {
 }
 
 func (t *takeover) continueUplink(u *uplink, state *mirror.InheritedUplink) {
-	now, nextIndex := t.router.now, max(state.Progress.NextIndex, state.FirstIndex)
+	now, pushedIndex := t.router.now, max(state.Progress.NextIndex, state.FirstIndex)
+	nextIndex := max(pushedIndex-min(pushedIndex, uint64(state.Progress.RepairCount)), state.FirstIndex, min(pushedIndex, 1))
 	if nextIndex > 0 {
 		u.Inbound, u.frameNumbers = u.peer.session.ContinueInbound(now, u.Stream(), nextIndex), state.Progress.FrameNumbers
 	}
@@ -137,7 +138,9 @@ func (t *takeover) continueUplink(u *uplink, state *mirror.InheritedUplink) {
 	u.meter.RestoreBitrate(now, state.Measurements.Bitrate)
 	u.track.discardReceivedPackets()
 	if nextIndex > 0 && !state.Muted && t.mayResend() {
-		u.track.firstIndex, u.outage = state.FirstIndex, &outage{firstIndex: nextIndex, startedAt: t.ReceivedAt, inheritedAt: now, bitrate: state.Measurements.Bitrate}
+		u.track.firstIndex, u.outage = state.FirstIndex, &outage{
+			firstIndex: nextIndex, pushedIndex: pushedIndex, startedAt: t.ReceivedAt, inheritedAt: now, bitrate: state.Measurements.Bitrate,
+		}
 		u.RestoreClock(state.MeasuredAt, state.Measurements.Clock)
 	}
 }
@@ -165,8 +168,8 @@ func (t *takeover) continueDownlink(d *downlink, position mirror.Position) {
 		}
 		return
 	}
-	d.ContinueSegment(pin.Offsets, max(firstNumber-pin.Index, u.track.firstIndex), u.NextIndex())
-	d.peer.mirror.inherited.continued[d] = u.NextIndex()
+	d.ContinueSegment(pin.Offsets, max(firstNumber-pin.Index, u.track.firstIndex), u.outage.pushedIndex)
+	d.peer.mirror.inherited.continued[d] = u.outage.pushedIndex
 	u.startOutageRepair()
 	counts.ContinuedStreams++
 }

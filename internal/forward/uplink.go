@@ -154,6 +154,11 @@ func (u *uplink) forwardPacket(packet rtpstream.Packet) {
 		u.receiveCopy(packet)
 		return
 	}
+	if u.isOnlyForRepairs(packet.Index) {
+		u.cachePacket(packet, rtpstream.MaxRepairAge)
+		u.scheduleFeedback()
+		return
+	}
 	u.endCopying(packet)
 	if packet.HasNumbers {
 		u.frameNumbers = packet.Numbers

@@ -201,6 +201,7 @@ func visitUplink(c *coder, u *Uplink) {
 
 func visitProgress(c *coder, progress *Progress) {
 	visitInteger(c, &progress.NextIndex)
+	visitInteger(c, &progress.RepairCount)
 	visitFrameNumbers(c, &progress.FrameNumbers)
 }
 

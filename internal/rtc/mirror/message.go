@@ -63,6 +63,8 @@ type Uplink struct {
 type Progress struct {
 	// NextIndex is the lowest index that the replica still expects.
 	NextIndex uint64
+	// RepairCount is how many packets below NextIndex a subscriber may still request.
+	RepairCount uint8
 	// FrameNumbers are those of the newest packet.
 	FrameNumbers codec.FrameNumbers
 }

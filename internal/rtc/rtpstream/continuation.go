@@ -135,6 +135,13 @@ func ContinueReceiver(now time.Time, stream table.Stream, nextIndex uint64) Rece
 // ExpectOutage makes r repair a gap of up to MaxOutageCount packets, however long the source has been silent.
 func (r *Receiver) ExpectOutage() { r.nextGap = repairedGap }
 
+// RepeatRequests makes r ask the next node for its missing packets at once, and twice.
+func (r *Receiver) RepeatRequests(now time.Time) {
+	for i := range r.missing {
+		r.missing[i] = missingPacket{index: r.missing[i].index, dueAt: now, isDoubled: len(r.missing) <= maxDoubledCount}
+	}
+}
+
 // IgnoreOutage reverses ExpectOutage.
 func (r *Receiver) IgnoreOutage() { r.nextGap = ignoredGap }
 

@@ -197,6 +197,11 @@ func (c *Conn) promoteStandby() {
 	c.config.Remote.Candidates, p.candidateIndex, p.dialAt = s.node.Candidates, s.candidateIndex, time.Time{}
 	c.session.ExpectAdvances(maps.Values(c.receivers))
 	c.adoptSocket(s.socket, s.closeSocket)
+	for _, inbound := range c.receivers {
+		if inbound.RepeatRequests(c.movedAt); inbound.IsRepairing() {
+			c.feedbackAt = c.movedAt
+		}
+	}
 	if s.isAnswered {
 		c.session.RoundTripTime = s.roundTripTime
 	}
