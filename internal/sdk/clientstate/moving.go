@@ -120,15 +120,16 @@ func (c *Client) handleMove(l *link, move protocol.TransportVersion) {
 // moveTransport leaves source without a transport. Its connection carries the session until the room has a new owner.
 func (c *Client) moveTransport(source, target *link) {
 	moved, replacedID := source.transport, target.transport.id
-	if c.ownerTransport == target.transport {
-		c.setOwnerTransport(moved)
-	}
+	isOwnerLink := c.ownerTransport == target.transport
 	c.mover = mover{replaced: append(c.mover.replaced, replacedTransport{id: replacedID, closeAt: c.uptime + replacedLifetime})}
 	source.transport, target.transport = &transport{negotiator: c.newNegotiator(), hasLeft: true}, moved
 	moved.awaitsMove, target.move.continuedID, target.activationReceivedAt, c.activeLink = true, 0, new(c.uptime), target
 	c.emit(MoveTransport{
 		TransportID: moved.id, ReplacedID: replacedID, Generation: target.move.lastGeneration, Node: target.node, Candidates: target.move.candidates,
 	})
+	if isOwnerLink {
+		c.setOwnerTransport(moved)
+	}
 }
 
 // closeIfContinued takes a refused Welcome. Its sender may have continued the transport to the owner after the client had closed
