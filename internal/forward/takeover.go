@@ -99,6 +99,7 @@ func (t *takeover) finishInheritance() {
 			if state := t.Transports[id].Uplinks[ssrc]; state != nil && state.Stream == u.Stream() {
 				t.continueUplink(u, state)
 			}
+			u.ignoreForwardedStart()
 		}
 	}
 	for id, p := range t.peers {
@@ -142,6 +143,14 @@ func (t *takeover) continueUplink(u *uplink, state *mirror.InheritedUplink) {
 			firstIndex: nextIndex, pushedIndex: pushedIndex, startedAt: t.ReceivedAt, inheritedAt: now, bitrate: state.Measurements.Bitrate,
 		}
 		u.RestoreClock(state.MeasuredAt, state.Measurements.Clock)
+	}
+}
+
+// ignoreForwardedStart keeps a video whose first packets are in no checkpoint from requesting them, as a stream of the Go SDK
+// otherwise does. The previous replica may have forwarded them under other numbers.
+func (u *uplink) ignoreForwardedStart() {
+	if p := u.peer; u.NextIndex() == 0 && u.track.source == u && u.Stream().IsVideo() && p.session.RepeatsDatagrams {
+		u.Inbound = p.session.ContinueInbound(p.router.now, u.Stream(), 1)
 	}
 }
 

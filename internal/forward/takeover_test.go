@@ -83,8 +83,7 @@ func (c *movingCall) requireAllPackets() {
 	}
 }
 
-// addStandby returns once the standby has acknowledged a pin of both downlinks.
-func (c *movingCall) addStandby() *testRoom {
+func (c *movingCall) startMirror() *testRoom {
 	standby := startRoom(c.t)
 	standby.clients = c.active.clients
 	standby.SetInheritanceHandler(func(list []table.Inheritable) { c.inheritable.Store(&list) })
@@ -97,6 +96,12 @@ func (c *movingCall) addStandby() *testRoom {
 			call.Finish(reply)
 		}
 	}})
+	return standby
+}
+
+// addStandby returns once the standby has acknowledged a pin of both downlinks.
+func (c *movingCall) addStandby() *testRoom {
+	standby := c.startMirror()
 	waitUntil(c.t, "the standby has both pins", func() bool {
 		c.sendPackets(1)
 		standby.standbyMirror.mutex.Lock()
@@ -237,5 +242,34 @@ func TestNewMappingIsNotSilencedByASilentStandby(t *testing.T) {
 		}
 		t.Logf("the gap is %d numbers with isSilent=%t", gap, isSilent)
 		c.auditNonces()
+	}
+}
+
+func TestVideoThatStartsAfterTheLastCheckpointIsNotDeliveredTwice(t *testing.T) {
+	c := &movingCall{t: t, active: startRoom(t)}
+	publisher, subscriber := c.active.addPublisher(camera), c.active.addSubscriber(camera)
+	for i, client := range c.active.clients {
+		client.entry.Move = table.Move{MayMove: true, FirstSSRC: 100, Signaling: []byte{byte(i)}}
+	}
+	c.active.connectClients()
+	standby := c.startMirror()
+	waitUntil(t, "the standby has both transports", func() bool { return c.inheritable.Load() != nil && len(*c.inheritable.Load()) == 2 })
+	c.isStandbySilent.Store(true)
+	publisher.sendPacket(true)
+	publisher.sendPacket(false)
+	subscriber.waitForPackets(2)
+
+	c.moveTo(standby)
+	waitUntil(t, "the standby receives for longer than a repair takes", func() bool {
+		publisher.sendPacket(false)
+		time.Sleep(5 * time.Millisecond)
+		return standby.engine.Stats().PacketsIn > 30
+	})
+	waitUntil(t, "the video continues", func() bool {
+		publisher.sendPacket(true)
+		return len(subscriber.getPackets()) > 4
+	})
+	for _, packet := range subscriber.getPackets()[2:] {
+		require.GreaterOrEqual(t, packet.number, uint32(2))
 	}
 }
