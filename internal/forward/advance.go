@@ -63,7 +63,9 @@ func (g *grantedStream) sendAdvancePackets() {
 		w := p.router.worker
 		w.destination = p.address
 		for _, index := range indexes {
-			w.WriteDatagram(p.session.EncryptAdvance(w.Reserve(), g.ssrc, index))
+			for range g.countAdvanceCopies() {
+				w.WriteDatagram(p.session.EncryptAdvance(w.Reserve(), g.ssrc, index))
+			}
 		}
 	}
 }

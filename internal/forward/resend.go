@@ -75,3 +75,11 @@ func (d *downlink) protectResentPacket(packet *rtpstream.Packet) {
 		packet.ProtectOnLongPath(d.peer.session.RoundTripTime)
 	}
 }
+
+// countAdvanceCopies returns how often g sends each packet of its current flight. The loss of one would cost an outage's whole burst.
+func (g *grantedStream) countAdvanceCopies() int {
+	if g.advance.interval == minAdvanceInterval && g.downlink.Stream().IsVideo() && g.peer.peer.session.RoundTripTime >= rtpstream.MinLongRoundTrip {
+		return 2
+	}
+	return 1
+}

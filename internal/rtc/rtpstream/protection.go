@@ -29,12 +29,12 @@ type protectedFrame struct {
 	isRequested bool
 }
 
-// minLongRoundTrip is the round-trip time from which a repair takes longer than a frame interval.
-const minLongRoundTrip = 50 * time.Millisecond
+// MinLongRoundTrip is the round-trip time from which a repair takes longer than a frame interval.
+const MinLongRoundTrip = 50 * time.Millisecond
 
 // ProtectOnLongPath makes p, which belongs to a takeover's outage, be sent twice if its repair would take long.
 func (p *Packet) ProtectOnLongPath(roundTripTime time.Duration) {
-	if roundTripTime >= minLongRoundTrip && p.Protection == Unprotected {
+	if roundTripTime >= MinLongRoundTrip && p.Protection == Unprotected {
 		p.Protection = ProtectedLate
 	}
 }
