@@ -34,7 +34,9 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Hedged audio](decisions/hedged-audio.md)
 - [Index grants](decisions/index-grants.md)
 - [The moving transport, end to end](decisions/moving-transport.md)
-- [Shadow checkpoints](decisions/shadow-checkpoints.md)
+- [One winner per grant, also after a restore of the store](decisions/two-winners.md)
+- [Shadow checkpoints](decisions/shadow-checkpoints.md). **Superseded** by [a stream's state](decisions/stream-state.md)
+- [Copying the uplink to the standby, or a keyframe](decisions/uplink-copies.md)
 - [What a stream's state is](decisions/stream-state.md)
 - [Moving a browser's transport](decisions/browser-ice.md)
 - [A network switch](decisions/network-switch.md)

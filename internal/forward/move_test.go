@@ -1,13 +1,16 @@
 package forward
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
@@ -163,6 +166,90 @@ func TestOutageIsNotResentAcrossAMute(t *testing.T) {
 	s.runFor(time.Second)
 	s.requirePlaying()
 	require.Zero(t, s.getCounts().ContinuedStreams)
+}
+
+func TestOutageIsNotResentUnlessItWasPermittedAndUnmuted(t *testing.T) {
+	t.Parallel()
+	for name, prepare := range map[string]func(s *moveSimulation){
+		"the standby's permit has lapsed": func(s *moveSimulation) {
+			s.standby.permit.period.Store(&permitPeriod{start: s.now.Add(simulationStep), deadline: s.now.Add(time.Hour)})
+		},
+		"the standby's table lacks a mute": func(s *moveSimulation) {
+			unmuted := cloneTable(s.active.table)
+			s.setMuted(true)
+			s.runFor(3 * simulationStep)
+			s.active.table = unmuted
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newMoveSimulation(t, 1, 0)
+			prepare(s)
+			s.takeOver()
+			s.runFor(simulationStep)
+			require.EqualValues(t, 2, s.getCounts().InheritedTransports)
+			for _, u := range s.active.router.peers[peerKey{}].uplinks {
+				require.Nil(t, u.outage)
+			}
+		})
+	}
+}
+
+func TestStandbyLeavesAPinThatTheOwnerHasSkipped(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180)
+	s.active.isCutOff = true
+	s.setPreference(0, table.Preference{MaxHeight: 720})
+	s.runFor(700 * time.Millisecond)
+	require.EqualValues(t, 1, s.getCounts().Skips)
+	s.active.table.Transports[1].Preferences.Default.MaxHeight = 180
+	s.crashAndTakeOver(60 * time.Millisecond)
+	s.runFor(1500 * time.Millisecond)
+	s.requirePlaying()
+}
+
+func TestSkipKeepsTheTimestampsOfAudio(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180)
+	s.active.isCutOff = true
+	for _, isMuted := range []bool{true, false} {
+		s.setMuted(isMuted)
+		s.runFor(300 * time.Millisecond)
+	}
+	stream := s.subscribers[0].streams[201]
+	newest := stream.contents[stream.highestNumber]
+	require.Greater(t, newest.SequenceNumber, uint16(8000))
+	require.Equal(t, 960*binary.BigEndian.Uint32(newest.Payload), newest.Timestamp)
+}
+
+func TestStandbyContinuesTheClocksAndTransportWideNumbers(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180)
+	s.publisher.sendPackets(&rtcp.SenderReport{SSRC: simulatedAudioSSRC, NTPTime: 1 << 40, RTPTime: 5})
+	s.runFor(1200 * time.Millisecond)
+	previous := s.takeOver()
+	s.runFor(simulationStep)
+	getClock := func(r *simulatedReplica) rtpstream.ClockSnapshot {
+		return r.router.peers[peerKey{}].uplinks[simulatedAudioSSRC].GetClockSnapshot(s.now)
+	}
+	getNextNumber := func(r *simulatedReplica) uint64 {
+		return r.router.peers[peerKey{transportID: 1}].session.Estimator.GetNextNumber()
+	}
+	require.NotZero(t, getClock(previous).NTPTime)
+	require.Equal(t, getClock(previous), getClock(s.active))
+	require.Greater(t, getNextNumber(s.active), getNextNumber(previous))
+}
+
+func TestLayerGetsNoReportBeforeTheStandbyHasItsBinding(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180)
+	p, stream := s.active.router.peers[peerKey{}], s.publisher.streams[firstLayerSSRC]
+	p.bindings.changedAt, p.nextReportAt = s.now, s.now.Add(MirrorInterval)
+	s.runFor(MirrorInterval / 2) // An earlier report may be in flight.
+	stream.isReported = false
+	s.runFor(3 * MirrorInterval)
+	require.False(t, stream.isReported)
+	s.runFor(2 * time.Second)
+	require.True(t, stream.isReported)
 }
 
 func TestReducedFrameRateRestartsAtOneKeyframe(t *testing.T) {
@@ -366,4 +453,23 @@ func TestRandomMovesPassTheAudit(t *testing.T) {
 			}
 		})
 	}
+}
+
+// Only the page can vote for the remainder of a grant, or accept a new SSRC.
+func TestKnownIssueBlockedPageLosesVideoLongAfterALostStandby(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 0)
+	s.isPageBlocked = true
+	s.crashReplica(s.standby)
+	s.addStandby()
+	s.runFor(45 * time.Second)
+	s.requirePlaying()
+	s.runFor(10 * time.Second)
+	frameCount := s.subscribers[0].frameCount
+	s.runFor(time.Second)
+	require.Equal(t, frameCount, s.subscribers[0].frameCount)
+
+	s.isPageBlocked = false
+	s.runFor(3 * time.Second)
+	s.requirePlaying()
 }

@@ -2,7 +2,7 @@
 
 A model that wrote none of `internal/rtc/indexgrant` read it against [its safety argument](index-grants.md), and tried to give one nonce two packets, or one number two contents.
 
-**The state machines hold under the five preconditions. The store does not guarantee precondition 3.** No node encrypts under a grant yet, so no finding affects a call today.
+**The state machines hold under the five preconditions. The store does not guarantee precondition 3.** No node encrypted under a grant at that time. [The client's vote](two-winners.md) has since closed finding 1, and [the engine](stream-state.md#a-takeover-in-the-media-engine) findings 2 and 5.
 
 ## A second model
 

@@ -6,7 +6,7 @@ A standby that continues a client's transport has the same SRTP key as the activ
 The old replica may be paused for any time, or cut off and still sending. On a fixture, a standby that simply continued the indexes reused 35 to 41 nonces each time that the old one woke.
 The receiver must also keep its decoder, so the sequence numbers must continue, and none may get a second content.
 
-`internal/rtc/indexgrant` decides who may send what. No node encrypts under a grant yet.
+`internal/rtc/indexgrant` decides who may send what.
 
 ## Terms
 
@@ -42,7 +42,7 @@ Distances are in units of 2,048 packets, so a rollover is 32. c is the base that
 
 No range contains an advance index, so a healthy stream skips no number. No step exceeds 15 units, so a receiver that is at most 7 units behind the base follows.
 
-**The remainder goes to the replica that wins the store's claim on the grant's epoch.** After a takeover that is S, which claims anyway. After the loss of S, G claims the room again, and advances past S's range.
+**The remainder goes to the replica that wins the store's claim on the grant's epoch, and then [the client's vote](two-winners.md).** After a takeover that is S, which claims anyway. After the loss of S, G claims the room again, and advances past S's range.
 A standby that is alive and not activated can instead release the grant, which needs no claim and no advance packet.
 
 ## Safety argument
@@ -51,12 +51,12 @@ The caller must ensure the following. Nothing else is assumed: messages may be l
 
 1. A key gets one `NewHolder`, and no `Holder` or `Standby` is copied or restored. Keys never leave memory, so a restarted process has neither.
 2. Each `Standby` has its own token.
-3. For each epoch, at most one holder of a transport is told that it won the claim that ended it. That is the store's compare-and-swap. A claim in another generation of the store must not be passed on. A rollback that no node has noticed yet [violates this](independent-check-of-index-grants.md#findings).
+3. At least one of these holds. For each epoch, at most one holder of a transport is told that it won the claim that ended it; that is the store's compare-and-swap, unless [the store is restored](independent-check-of-index-grants.md#findings). Or the client accepts at most one ballot per grant.
 4. A replica builds the same datagram whenever it repeats a number within one run of a mapping. `rtpstream.Sender`, the uplink's replay window and `NumberHistory` ensure that today.
-5. Every SRTP packet has an index from `AssignIndex` or `AdvanceIndexes`, and every SRTCP packet has a sender SSRC from that replica's `AllocateSSRC`.
+5. Every SRTP packet has an index from `AssignIndex`, `ExtendRun`, `RepeatNumber` or `AdvanceIndexes`. Every SRTCP packet has a sender SSRC from that replica's `AllocateSSRC`, except for one with fixed bytes at the highest index, which no other packet has.
 
 **At most one replica has the remainder.** The first holder has it. Opening a grant gives it up, and only its owner can open one. G gets it back by a release or a claim, and S gets it by a claim.
-A release ends S before it is activated, and names its token, so S then never sends. By 3, only one of the two gets the claim. A closed grant's messages change nothing, because every update and acknowledgement has the grant's serial and token.
+A release ends S before it is activated, and names its token, so S then never sends. By 3, only one of the two gets both the claim and the vote. A closed grant's messages change nothing, because every update and acknowledgement has the grant's serial and token.
 The grants of a transport therefore form one sequence, and so have distinct serials.
 
 **S's base is c or c + 1.** Only the standby with the token applies updates, and it applies them in order. G builds an update only after the previous one is acknowledged, and raises c only then. An activated S applies and acknowledges nothing.
@@ -65,10 +65,10 @@ G obeys a stream's first checkpoint from the moment at which it builds it. S sen
 **No nonce has two packets.**
 - *Between G and S:* for both values of b, the table's media ranges are disjoint from each other and from all advance indexes. Only one of its last two rows comes into use, and G's higher advance packets only with its own row. Two advance packets with one index are identical.
 - *Between grants:* the winner's range starts above all media and advance indexes of the loser. The next grant's base is the winner's next number, so that grant lies inside the winner's range, and S's part of it above all that the winner has used. The loser keeps only its finite range, and streams that were in no grant.
-- *Within a replica:* a number below the current run is refused, a new mapping must start above all used numbers, and 4 covers the rest.
+- *Within a replica:* a number below the current run is only repeated, a new mapping must start above all used numbers, and 4 covers the rest.
 - *New SSRCs and SRTCP:* a replica allocates from the block of 131,072 SSRCs that its grant's serial selects.
 
-The client's feedback appears nowhere in this, so a client cannot cause a reuse.
+The client's feedback appears nowhere in this, so a client cannot cause a reuse while the store is intact.
 
 **The receiver accepts one content per number,** if its feedback is true and the publisher gives each of its own numbers one content.
 - G obeys the pins of both checkpoints that S may hold, so the second table gives each number to one replica, or to one mapping.
@@ -89,7 +89,7 @@ Both replicas may deliver the same packet, under different indexes. A receiver m
 | S takes over while the store is down | After 4,000 to 8,000 packets it skips to b + 8, and after 8,192 more it needs a new SSRC |
 | The winner's reply is lost for good, or a third node wins | Both ranges stay finite. New SSRCs work, but the transport gets no further standby |
 
-Audio therefore stops only if the standby, the store and the client's signaling all fail for over four minutes, or two after a new mapping. A transport can have 32,767 grants.
+Audio therefore stops only if the standby and the client's signaling both fail for over four minutes, or two after a new mapping. A transport can have 32,767 grants.
 
 ## Options
 

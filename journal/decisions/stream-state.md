@@ -1,6 +1,6 @@
 # What a stream's state is
 
-A replica that continues another one's transport must hold this state, or replace it safely. The list describes the code after RTX, the codec package and the forwarding of display extensions. [Shadow checkpoints](shadow-checkpoints.md) copy part of it, and the last section lists the rest.
+A replica that continues another one's transport must hold this state, or replace it safely. The list describes the code after RTX, the codec package and the forwarding of display extensions. The later sections say how the media engine copies and continues it. [The moving transport](moving-transport.md) has the design around the engine.
 
 ## From the negotiation
 `table.Stream` is immutable, and a change of any field reopens the stream. It has the codec, the layer, the SSRC and payload type, the RTX SSRC and payload type, and the ids of seven header extensions.
@@ -37,49 +37,67 @@ The offsets are constant within a segment for audio, for video of one layer whos
 A downlink has no RTX, so it has one SSRC and one index. The Go SDK's and a browser's audio uplinks have no transport-wide numbers, so the uplink's feedback covers only video.
 
 ## A takeover in the media engine
-The branch `moving-transport` has the media half of a takeover, behind `forward.Config.MovesTransports`, which no node sets. It is not on main because no replica can use it yet.
 
-| Part | Where |
+| Question | Chosen | Rejected, or tried first |
+| --- | --- | --- |
+| Which mapping does a packet have? | The difference between the packet and its source, computed for each one | The `Sender`'s current offsets, which are wrong for a packet of an earlier run |
+| May a packet of an earlier mapping be retransmitted? | Yes, unless a pin covers its number | No. Every change of the frame rate would have ended the repairs before it |
+| A pinned mapping must change | The packets wait up to 60 ms for the standby, or 150 ms for video, and then skip the pin. Mutes, pauses and layer switches end the pin beforehand | |
+| Which uplinks are resent? | Those with a pinned downlink. The others accept nothing below their first original packet | All. A phone would resend layers that nobody receives |
+| Where does an unpinned video start? | At a keyframe that arrives after the resent packets, which costs it a round trip if the same layer has pinned subscribers | At any keyframe. The old owner may have forwarded a resent one under other numbers |
+| Its timestamps and picture ids | The downlink's last position, the source's last frame numbers, and a margin of 200 picture ids and 60 TL0 indexes | A position in every message: up to 58,000 records per node |
+| Mutes | Nothing is resent unless the checkpoint includes the room's last change of a mute, track, grant or subscription, and the standby's permit is older than the checkpoint. Such a change is mirrored at once | With the next routine message. By calculation, 8% of the field load's classes of 40 would then restart all streams |
+| Confirming an advance | Transport-wide feedback on an own packet ends the advance packets. A later receiver report ends the reservations. Both kinds of client do the same | The Go SDK's report had the SRTP index, which a browser's lacks |
+| An advance that is never confirmed | A new SSRC after 5 s of sending without that feedback, or 20 s without the report | |
+| A woken owner's RTCP | The standby sends an empty report from the old sender with the highest SRTCP index. The client's replay window then rejects that sender | Nothing. Its keyframe requests and its feedback would still count |
+| Transport-wide numbers; the feedback clock | 6,000 above the last mirrored one; 500 ms back | |
+| A standby that is replaced alive | It releases its grants. Its node remembers that for 30 s, so its replica may have closed | A claim, with a vote and six advance packets per stream |
+| A deactivated owner | It only asks whether the standby has released its grants | Forcing the release. That could overtake the standby's own activation |
+| A closed downlink | Its SSRC leaves the grant after 30 s, and is refused from then on | At once, which would cost a quick new subscription an offer |
+| Tokens | One per standby and room | One per transport, which cost each new transport a round trip |
+
+A standby also gets each transport's label bindings, the order, heights and bitrates of its layers, its publishers' clocks, its link's limit and paused videos, and the replay windows of its SRTCP and RTX senders.
+Without the bitrates, the first allocation after a takeover resumed every paused video, and asked its camera for a keyframe.
+
+An outage of up to 1,024 packets per stream is repaired, for up to 2.25 s. [A packet from before the checkpoint](uplink-copies.md) is fetched from the publisher, or replaced by a keyframe.
+
+## Audits
+
+| Audit | What it runs | Result |
+| --- | --- | --- |
+| `TestRandomMovesPassTheAudit` in `internal/forward` | Real engines on a virtual clock, with clients on pion/srtp that behave like browsers: three labeled layers with RTX, and audio. The schedules mix mutes, layer switches, limits, loss, a silent mirror, a blocked page, a store outage, paused owners and second winners | See below |
+| `TestPausedAndPartitionedNodesReuseNoNonceOnTheWire` in `tests/clients` | Three real nodes. The owner is paused and woken three times and the standby once, and all are cut off from each other. The test reads the keys from the peer channel on loopback, and finds each datagram's rollover counter by trial | No reuse in 12 runs, each with over 200 sequence numbers that two nodes had sent. Without the higher rollover counter it fails. No key was in a log or in the store |
+
+The first audit checks every nonce, one content per sequence number, one sequence number per frame, no muted audio, and that each picture decodes. It found no reused nonce and no second content, but these:
+
+| Finding | Fix |
 | --- | --- |
-| Every packet is encrypted under its [index grant](index-grants.md). A new mapping waits up to 40 ms for the end of its pin, and then skips the pinned numbers | `forward/grant.go` |
-| An activated room adopts the mirrored keys, continues pinned downlinks from its cache, and asks each publisher for the 128 packets after the checkpoint | `forward/takeover.go` |
-| A continued uplink restores `Receiver.nextIndex` and the RTX window, and accepts RTX up to 4,096 ahead until its first original | `transport/continuation.go`, `rtx.go` |
-| Advance packets, and a receiver that separates numbers from indexes and drops duplicates by number | `transport/advance.go` |
-| `Conn.MoveTo`, which changes the node's address without a keyframe | `mediaclient` |
+| A downlink that started while its publisher's layers were being reordered was never pinned, so it needed a keyframe | A switching downlink stays on the slow path |
+| After a skip, a downlink started at a resent keyframe, so a frame arrived twice | It waits for the end of the outage |
+| A skip during the outage went back by up to 16 picture ids and 30 ms, because the resent packets were older than the old owner's last | The segment follows both positions |
+| Every skip moved the timestamps forward by the time of its wait | The position is rewound first |
 
-Its tests use engines and Go clients on real sockets, with one camera and one microphone, and audit the nonces on the wire with pion/srtp. Three planned moves in a row, an owner that is paused and later sends its backlog,
-and a dead standby each delivered every packet once, under its original sequence number, and without a keyframe request, in 10 of 10 runs. Without the higher rollover counter, the audit finds the reused nonces.
+In 1 of 600 schedules, a timestamp still went back at a keyframe, after two quick takeovers. We did not find the cause. It can also go back if a stream's first packet followed the last checkpoint, and the standby starts it on another layer.
 
-The first attempt lost all of an outage's video. Those packets arrive after newer ones, and `NumberHistory` took them for too old to get a transport-wide number.
+## Cost
 
-## What the moving transport still needs
-**Before any node encrypts under a grant:**
-1. **One winner per epoch, also after a restore of the store.** A store that is restored or force-started lets an epoch be won twice, before any node has noticed and replaced its generation. Two replicas then have the remainder, and reuse nonces.
-   An untested rule: a claim counts only if a member process that served it has run since before the grant's epoch began. Any other claim leaves the ranges finite.
-2. **One `Holder` per key.** Shadow mode makes a new one for every standby and epoch. The branch keeps it, through `Sender.Redirect`.
-3. **A new SSRC for an advance that no report confirms** within a few seconds of sending. A winner that jumps over its standby's numbers and then loses 2,048 packets is beyond the reach of its last advance packet.
-4. **No RTX on downlinks,** unless its SSRC advances and is confirmed together with the stream that it repairs.
+[Shadow mode](shadow-checkpoints.md#cost) had spent 13% of the nodes' CPU time on checkpoints alone. The shares below are of the owner's profile on the field load, in three runs on a quiet machine at commit 65ce6e9b. The earlier ones are of all nodes, on a busy machine.
 
-**For the Go SDK's planned moves:**
-1. **The negotiation.** The standby's table must have the owner's transport ids, ICE credentials and streams. Send it the whole `Negotiator` before each description, and compare the ids and a hash of the last exchange at the resume. A mismatch makes a new transport.
-2. **SSRCs from the grant.** `ssrcRegistry.allocateLocal` must draw from the replica's block, which the grant's serial selects. The engine sends nothing on any other new SSRC. It must tell the replica when a stream has no usable number or is in no grant, so that the replica offers a new SSRC.
-3. **Signaling.** A capability in the `hello`; no second transport for such a client; and a message at which `clientstate` gives the owner link's transport to the next link and calls `MoveTo`. A standby without a grant must answer with a cold resume.
-4. **Claims.** The agent must call `Room.ReceiveClaim` with the previous epoch of each claim that it wins. It must claim the room again after it loses a standby, and `mirror` must carry `indexgrant.Release` for one that it replaces alive.
-5. **Rooms with both kinds of client.** `MovesTransports` must become a property of a transport, and `continueTransports` must merge the inherited transports with those that the standby already has. A pin names the publisher's transport, so a publisher on two links unpins its subscribers.
-6. **Mutes.** A checkpoint needs its log index. Today only an uplink that was muted at the checkpoint is not resent, so a mute and an unmute after it would let muted packets through. The same holds for subscriptions, bans and the permit.
-7. **Unpinned streams.** Their checkpoint needs the last timestamp and frame numbers, which now restart at the source's. Simulcast needs its label bindings, layer order and the downlink's track restored; its downlinks now always skip ahead.
-8. **Closed streams.** A grant keeps every SSRC until its transport ends. Close one when the negotiator retires it.
-9. **A claim after an activation** makes a still screen send a keyframe, through `expectKeyframes`.
-10. **The clock reference and the link's limit** are not mirrored.
+| Part | Before | After | Change |
+| --- | --- | --- | --- |
+| The grant of each sent packet | 7.1% | 0.7 to 0.9% | The downlink points at the grant's stream, whose first cache line decides a steady packet. It was a map lookup and three objects |
+| Building messages | 2.7% | 0.7 to 1.4% | A transport's downlinks are visited only after one has left the fast path, as every 2,048 packets |
+| Calls per pair of nodes | 20 a second | 10, and one per event | All rooms build their messages at the same multiple of 100 ms, and one call leaves 25 ms later. So the checkpoints are no older than before |
+| The body of a call | JSON | Binary | JSON was over half of a standby's time for a call. This came after the runs |
 
-**For crashes, also:**
-1. A path to the standby that is checked beforehand, so that the takeover needs no round trip. `MoveTo` dials only when it is called.
-2. An uplink gap above 128 packets is abandoned, and a downlink replays only 64 from the cache. At 300 packets a second that is an outage of 430 ms.
-3. The standby's SRTCP replay windows start empty, so a replayed report can move its path.
-4. A pinned stream whose standby dies while the store is down needs a new SSRC within about 14,000 packets: see `Stream.CountRemainingNumbers`.
+The whole feature then took 10.1% more CPU time than two links alone: 70.9 to 71.9 CPU-seconds against 63.1 to 66.1. Two thirds of that was on the standbys, which also answer each client's checks.
+The machine sent 300 to 400 more TCP segments a second, beside 373,000 media packets, in the two runs whose window held no audit. [docs/performance.md](../../docs/performance.md#the-moving-transports-cost) has the current figures.
 
-**For browsers, also:**
-1. Nomination by the node, the paced ICE restart, and a passive standby that relays.
-2. A confirmation of the advance. The Go client reports the SRTP index of its highest packet; a browser's needs transport-wide feedback and then a receiver report.
-3. Transport-wide numbers that continue above the owner's, and a feedback clock that is set back. The Go client instead restarts both at `MoveTo`.
-4. A run of the three advance packets of the final layout in Chromium and Firefox. The fixture sent six, 8,192 apart.
+## What remains
+
+- A stream joins the next grant only after a receiver report, which a browser sends for audio every 5 s. A second fault before that uses the second links. Checkpoints could carry the reservations instead.
+- A stream that has sent nothing since a takeover or a reclaim, such as a muted microphone, needs a new SSRC at the next takeover. That is one offer per client.
+- A change of one participant's mute just before a crash restarts all streams of the room. The rule could be per track.
+- The mirrored SRTCP windows are up to 1 s old, so a report of that second can be replayed once.
+- A subscription that starts during the outage's repair can get its audio, which is up to the outage's length older than the subscription.
+- Downlinks must not get RTX, unless its SSRC advances and is confirmed together with the stream that it repairs.
