@@ -104,6 +104,7 @@ func (r *Replica) applyNegotiation(session *session, output negotiation.Output) 
 		session.connection.repliedOfferID = reply.OfferID
 	}
 	if offer := output.Message.Offer; offer != nil {
+		r.chargeOffer(session.transport)
 		session.transport.offeredAt = r.uptime
 		session.transport.answerTimeout = max(protocol.NegotiationTimeout, time.Duration(len(offer.Tracks))*answerTimeoutPerTrack)
 	}
@@ -115,7 +116,7 @@ func (r *Replica) applyNegotiation(session *session, output negotiation.Output) 
 func (r *Replica) sendOfferIfDue(session *session) {
 	transport := session.transport
 	switch isDeferrable := r.uptime-transport.intentChangedAt < maxOfferDelay; {
-	case !transport.needsOffer, transport.negotiator.IsPaused():
+	case !transport.needsOffer, transport.negotiator.IsPaused(), r.isOfferPaced(transport):
 	case !r.isActive() && r.uptime >= r.mergesOffersAt && r.uptime < transport.nextPassiveOfferAt:
 	case isDeferrable && r.hasUrgentMessages:
 		r.effects.NeedsStep = true

@@ -11,14 +11,32 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-const (
-	// spareStreamCount microphones can unmute at once, and be heard before the subscriber's answer.
-	spareStreamCount = 4
-	// A change of the order that changes a selection causes up to two offers per client. Those changes are limited to one
-	// per reorderInterval, with a burst of reorderBurst. Unmutes leave half of that burst to speech.
-	reorderInterval = time.Second
-	reorderBurst    = 6 * reorderInterval
+// spareStreamCount microphones can unmute at once, and be heard before the subscriber's answer.
+const spareStreamCount = 4
+
+var (
+	// reorderRate limits the changes of the order that change a selection. Each causes up to two offers per client.
+	reorderRate = tokenRate{interval: time.Second, burst: 6}
+	// unmuteReorderRate leaves half of that burst to speech.
+	unmuteReorderRate = tokenRate{interval: reorderRate.interval, burst: reorderRate.burst / 2}
+	// largeRoomOfferRate limits the offers on each transport. Otherwise a class that keeps changing its mutes would cause
+	// one per round trip.
+	largeRoomOfferRate = tokenRate{interval: 250 * time.Millisecond, burst: 4}
 )
+
+// tokenRate describes a token bucket, whose state is the uptime at which it is full again.
+type tokenRate struct {
+	interval time.Duration
+	burst    int
+}
+
+func (r tokenRate) hasToken(fullAt, uptime time.Duration) bool {
+	return fullAt-uptime <= time.Duration(r.burst-1)*r.interval
+}
+
+func (r tokenRate) takeToken(fullAt *time.Duration, uptime time.Duration) {
+	*fullAt = max(*fullAt, uptime) + r.interval
+}
 
 // Loudness is the Input that has the loudness in dBov of each table.Transport whose microphone has speech.
 type Loudness struct{ ByTransportID map[uint64]float64 }
@@ -33,7 +51,7 @@ type trackRanking struct {
 	joined, ranked []string
 	// rankByTrackID is the index of each track's publisher in ranked.
 	rankByTrackID map[string]int
-	// budgetFullAt is the uptime at which reorderBurst is available again.
+	// budgetFullAt is the state of reorderRate.
 	budgetFullAt time.Duration
 
 	// These are buffers.
@@ -74,15 +92,6 @@ func (t *trackRanking) setOrder(state room.State, order selection.Order) {
 			t.rankByTrackID[track.ID] = rank
 		}
 	}
-}
-
-// hasBudget reports whether a change of the order would leave reserve of reorderBurst.
-func (t *trackRanking) hasBudget(uptime, reserve time.Duration) bool {
-	return t.budgetFullAt-uptime <= reorderBurst-reorderInterval-reserve
-}
-
-func (t *trackRanking) chargeBudget(uptime time.Duration) {
-	t.budgetFullAt = max(t.budgetFullAt, uptime) + reorderInterval
 }
 
 // selectTracks removes the tracks that are not selected from subscribed. previous is its last result for that transport.
@@ -137,6 +146,17 @@ func (r *Replica) listSelectedTracks(session *session) []protocol.Track {
 	return tracks
 }
 
+// isOfferPaced reports whether a changed intent of transport must wait for largeRoomOfferRate.
+func (r *Replica) isOfferPaced(transport *transport) bool {
+	return r.ranking.isLarge && !largeRoomOfferRate.hasToken(transport.offerBudgetFullAt, r.uptime)
+}
+
+func (r *Replica) chargeOffer(transport *transport) {
+	if r.ranking.isLarge {
+		largeRoomOfferRate.takeToken(&transport.offerBudgetFullAt, r.uptime)
+	}
+}
+
 // announceSelection follows the events and the welcome of its Step, and precedes the offer.
 func (r *Replica) announceSelection(session *session) {
 	if session.transport.needsAnnouncement {
@@ -148,7 +168,7 @@ func (r *Replica) announceSelection(session *session) {
 // refreshRanking follows events, and precedes the refresh of the subscriptions.
 func (r *Replica) refreshRanking(events []protocol.Event) {
 	t := &r.ranking
-	if t.update(r.state); !t.isLarge || !r.isActive() || !t.hasBudget(r.uptime, reorderBurst/2) {
+	if t.update(r.state); !t.isLarge || !r.isActive() || !unmuteReorderRate.hasToken(t.budgetFullAt, r.uptime) {
 		return
 	}
 	order := t.order
@@ -160,7 +180,7 @@ func (r *Replica) refreshRanking(events []protocol.Event) {
 	if !slices.Equal(order, t.order) {
 		t.setOrder(r.state, order)
 		if r.countOpenMicrophones() > protocol.MaxSelectedAudio {
-			t.chargeBudget(r.uptime)
+			reorderRate.takeToken(&t.budgetFullAt, r.uptime)
 		}
 	}
 }
@@ -203,8 +223,8 @@ func (input Loudness) applyTo(r *Replica) {
 			t.speakers[session.identity] = loudness
 		}
 	}
-	if t.hasBudget(r.uptime, 0) && r.applyOrder(t.order.AdvanceSpeakers(t.ranked, t.speakers)) {
-		t.chargeBudget(r.uptime)
+	if reorderRate.hasToken(t.budgetFullAt, r.uptime) && r.applyOrder(t.order.AdvanceSpeakers(t.ranked, t.speakers)) {
+		reorderRate.takeToken(&t.budgetFullAt, r.uptime)
 	}
 }
 

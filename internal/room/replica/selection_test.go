@@ -1,6 +1,7 @@
 package replica_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -47,6 +48,7 @@ func newLecture(t *testing.T, studentCount int, isMuted bool) *lecture {
 	l := &lecture{fixture: newFixture(t)}
 	l.stepOwner(finalized)
 	l.addStudents(studentCount, isMuted)
+	l.advanceTime(time.Second)
 	return l
 }
 
@@ -117,6 +119,16 @@ func (l *lecture) reportSpeech(indexes ...int) {
 	l.answerOffers()
 }
 
+// countOtherBytes returns the size of all messages to the students, without those of the negotiation.
+func (l *lecture) countOtherBytes() (byteCount int) {
+	for _, s := range l.students {
+		data, err := json.Marshal(slices.DeleteFunc(slices.Clone(s.messages), func(message protocol.ServerMessage) bool { return message.Negotiation != nil }))
+		require.NoError(l.t, err)
+		byteCount += len(data)
+	}
+	return byteCount
+}
+
 // listForwarded returns the sorted tracks that the table sends to s.
 func (l *lecture) listForwarded(s *student) (trackIDs []string) {
 	index := slices.IndexFunc(l.table.Transports, func(entry table.Transport) bool { return entry.ID == uint64(s.id) })
@@ -130,9 +142,14 @@ func TestEachJoinOfALargeRoomCostsTheSameSDP(t *testing.T) {
 	for name, isMuted := range map[string]bool{"muted": true, "unmuted": false} {
 		t.Run(name, func(t *testing.T) {
 			l := newLecture(t, protocol.MaxSmallRoomSize+1, isMuted)
+			t.Logf("the first %d joins cause %d offers with %d bytes of SDP", len(l.students), l.offerCount, l.sdpByteCount)
 			l.offerCount, l.sdpByteCount = 0, 0
 			joinCount := protocol.MaxParticipants - len(l.students)
 			l.addStudents(joinCount, isMuted)
+			otherByteCount := l.countOtherBytes()
+			t.Logf("the other %d cause %d with %d; all other messages have %d bytes, and the snapshot has %d",
+				joinCount, l.offerCount, l.sdpByteCount, otherByteCount, len(l.committed.State.EncodeSnapshot()))
+			require.Less(t, otherByteCount, 250*protocol.MaxParticipants*protocol.MaxParticipants, "each client learns of each other once")
 			require.Equal(t, joinCount, l.offerCount, "only the joining client gets an offer")
 			require.Less(t, l.sdpByteCount/joinCount, 7000)
 			require.LessOrEqual(t, l.report.Size.SubscriptionCount, protocol.MaxParticipants*(protocol.MaxSelectedAudio+protocol.MaxSelectedVideo))
@@ -201,6 +218,25 @@ func TestSpeechChangesSelectionsAtABoundedRate(t *testing.T) {
 	l.reportSpeech(everyone...)
 	require.Equal(t, heard, l.listForwarded(listener), "equally loud speakers displace nobody")
 	require.Equal(t, append(heard, listener.identity), listener.getLastSpeakers())
+}
+
+func TestRepeatedMutesCauseOffersAtABoundedRate(t *testing.T) {
+	l := newLecture(t, 60, false)
+	l.offerCount = 0
+	for range 20 {
+		for _, action := range []protocol.Action{protocol.ActionMute, protocol.ActionUnmute} {
+			l.requestAction(0, action)
+			l.answerOffers()
+		}
+		l.advanceTime(tick)
+	}
+	require.LessOrEqual(t, l.offerCount, (4+2*4)*len(l.students), "a burst, and four a second")
+
+	l.requestAction(0, protocol.ActionMute)
+	require.NotContains(t, l.listForwarded(l.students[59]), "s000", "the table does not wait")
+	l.advanceTime(3 * tick)
+	l.answerOffers()
+	require.Equal(t, formatStudents(1, 13), l.listForwarded(l.students[59]))
 }
 
 func TestPreferredMicrophoneIsAlwaysSelected(t *testing.T) {

@@ -26,6 +26,8 @@ type transport struct {
 	// selection is announced once needsAnnouncement is cleared.
 	selection         transportSelection
 	needsAnnouncement bool
+	// offerBudgetFullAt is the state of largeRoomOfferRate.
+	offerBudgetFullAt time.Duration
 	// subscriptions are the committed and selected ones that the client decodes, which the negotiated streams follow with a delay.
 	subscriptions  []negotiation.Track
 	pausedTrackIDs []string
@@ -142,7 +144,9 @@ func (r *Replica) refreshSubscriptions(session *session) {
 		return
 	}
 	transport.subscriptions = append(transport.subscriptions[:0], r.trackBuffer...)
-	transport.negotiator.SetIntent(transport.subscriptions)
+	if !r.isOfferPaced(transport) { // The negotiator offers a changed intent by itself, after the next answer.
+		transport.negotiator.SetIntent(transport.subscriptions)
+	}
 	transport.requestOffer(r.uptime)
 }
 

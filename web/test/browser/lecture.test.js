@@ -85,6 +85,22 @@ function waitUntilHeard(listener, identity) {
   });
 }
 
+/** Unmutes `student`, and returns the time until its element at `listener` has a track that has played a frame. */
+async function measureUnmute(listener, student, identity) {
+  const waitForFrame = async (identity) => {
+    const { element } = [...application.players.values()].find(({ track }) => track.participant.identity === identity);
+    const isPlaying = (receiver) =>
+      element.srcObject.getTracks().includes(receiver.track) && receiver.getSynchronizationSources().length > 0;
+    const deadline = Date.now() + 30_000;
+    while (Date.now() < deadline && !application.connections.some((connection) => connection.getReceivers().some(isPlaying)))
+      await new Promise((resolve) => setTimeout(resolve, 5));
+    return Date.now();
+  };
+  const startTime = Date.now();
+  const [endTime] = await Promise.all([listener.page.evaluate(waitForFrame, identity), setMuted(student, false)]);
+  return endTime - startTime;
+}
+
 function countPlayingMicrophones() {
   return [...application.players.values()].filter(({ track }) => !track.muted && !track.paused).length;
 }
@@ -104,7 +120,8 @@ test("a browser in a lecture of 250 hears who unmutes or speaks, under that name
   await waitForOthers(MAX_PARTICIPANTS - 1);
   assert.deepEqual(await inspectMicrophone(listener, "bob"), { paused: true, heard: [] });
 
-  await setMuted(ada, false);
+  await waitUntil("ada is connected", async () => (await ada.getRecord()).states.at(-1) === "connected");
+  context.diagnostic(`the first frame followed the unmute by ${await measureUnmute(listener, ada, "ada")} ms`);
   await waitUntilHeard(listener, "ada");
   await setMuted(ada, true);
   await bob.page.evaluate(() => void (application.gain.value = 1));
