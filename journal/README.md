@@ -60,6 +60,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 ### Rooms, moderation and webhooks
 
 - [Breakout groups as one map in the roster](decisions/groups.md)
+- [Rooms of 250: a selection for each client, and spare streams](decisions/large-rooms.md)
 - [Quality records travel with the standby's feed](decisions/quality-records.md)
 - [Two recorders overlap in a planned change](decisions/recorder-succession.md)
 - [The room as an immutable value over a fenced log](decisions/room-log.md)
