@@ -51,6 +51,11 @@ One replica and its clients on the virtual clock, with joins 300 ms apart and th
 
 All other messages of those joins have 12.8 MB, which is each participant told once to each other. [The manual](../../docs/performance.md#large-rooms) has the runs with real processes.
 
+### Chromium
+
+The listener joined first, so it had 53 sections. Applying an offer took it about 32 ms, and the SDK attached the receiver only afterward. It now attaches a spare stream when the offer arrives.
+From the offer to the first frame, the median of 12 unmutes fell from 53 to 40 ms. That is within the noise of the shared machine, but a slow device no longer adds its time for the SDP.
+
 ### Classes of 25 to 40
 
 The same, with `MaxSmallRoomSize` set to 13.

@@ -26,7 +26,7 @@ export interface PeerListener {
   handlePathChanged: (state: PathState) => void;
   /** Called repeatedly while there is neither a path nor a local candidate, or no pair to the standby. */
   handleRestartNeeded: () => void;
-  /** Called when a receiver gets its first packet. */
+  /** Called when a receiver gets its first packet, and when a spare stream gets its track. */
   handleMediaArrived: () => void;
 }
 
@@ -40,6 +40,8 @@ export class Peer implements SdpEndpoint {
   readonly #watchdog: GatheringWatchdog;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
+  /** The sections on which the node's last offer has an SSRC but no track. */
+  #spareStreams: { mid: string; ssrc: string; receiver: RTCRtpReceiver }[] = [];
   readonly #restrictedTransceivers = new WeakSet<RTCRtpTransceiver>();
   #groupIds: ValuesByMid = new Map();
   /** Has a value for the sections on which the node sends stereo. */
@@ -82,22 +84,26 @@ export class Peer implements SdpEndpoint {
   }
 
   async answerOffer({ sdp, tracks = {} }: Offer): Promise<string> {
+    const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
+    this.#startSpareStreams(tracks, ssrcs);
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = new Map();
+    this.#spareStreams = [];
     this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
     this.#stereoParameters = matchSections(sdp, /;(sprop-stereo=1)/);
-    const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
     const sections = new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), section]));
     for (const transceiver of this.#connection.getTransceivers()) {
       const { mid, receiver } = transceiver;
       const trackId = mid === null ? undefined : tracks[mid];
+      const ssrc = ssrcs.get(mid);
       if (trackId) this.#receivers.set(trackId, receiver);
+      else if (mid !== null && ssrc) this.#spareStreams.push({ mid, ssrc, receiver });
       const section = sections.get(mid ?? "") ?? "";
       if (/^a=send(only|recv)/m.test(section) && !this.#restrictedTransceivers.has(transceiver)) {
         this.#restrictedTransceivers.add(transceiver);
         restrictCodecs(transceiver, readCodec(section), false);
       }
-      recordOfferedSsrc(receiver, Number(ssrcs.get(mid)));
+      recordOfferedSsrc(receiver, Number(ssrc));
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
   }
@@ -217,6 +223,16 @@ export class Peer implements SdpEndpoint {
   close(): void {
     this.#watchdog.stop();
     this.#connection.close();
+  }
+
+  /** Plays the spare streams that an offer names, before the browser has applied it. Their packets are already arriving. */
+  #startSpareStreams(trackIds: Record<string, string>, ssrcs: ValuesByMid): void {
+    for (const { mid, ssrc, receiver } of this.#spareStreams) {
+      const trackId = trackIds[mid];
+      if (!trackId || ssrcs.get(mid) !== ssrc) continue;
+      this.#receivers.set(trackId, receiver);
+      this.#listener.handleMediaArrived();
+    }
   }
 
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */

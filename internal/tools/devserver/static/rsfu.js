@@ -940,6 +940,8 @@ var Peer = class {
   #watchdog;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
+  /** The sections on which the node's last offer has an SSRC but no track. */
+  #spareStreams = [];
   #restrictedTransceivers = /* @__PURE__ */ new WeakSet();
   #groupIds = /* @__PURE__ */ new Map();
   /** Has a value for the sections on which the node sends stereo. */
@@ -975,22 +977,26 @@ var Peer = class {
     for (const uplink of this.#uplinks) uplink.negotiatedTrackId = uplink.offeredTrackId;
   }
   async answerOffer({ sdp, tracks = {} }) {
+    const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
+    this.#startSpareStreams(tracks, ssrcs);
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = /* @__PURE__ */ new Map();
+    this.#spareStreams = [];
     this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
     this.#stereoParameters = matchSections(sdp, /;(sprop-stereo=1)/);
-    const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
     const sections = new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), section]));
     for (const transceiver of this.#connection.getTransceivers()) {
       const { mid, receiver } = transceiver;
       const trackId = mid === null ? void 0 : tracks[mid];
+      const ssrc = ssrcs.get(mid);
       if (trackId) this.#receivers.set(trackId, receiver);
+      else if (mid !== null && ssrc) this.#spareStreams.push({ mid, ssrc, receiver });
       const section = sections.get(mid ?? "") ?? "";
       if (/^a=send(only|recv)/m.test(section) && !this.#restrictedTransceivers.has(transceiver)) {
         this.#restrictedTransceivers.add(transceiver);
         restrictCodecs(transceiver, readCodec(section), false);
       }
-      recordOfferedSsrc(receiver, Number(ssrcs.get(mid)));
+      recordOfferedSsrc(receiver, Number(ssrc));
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
   }
@@ -1093,6 +1099,15 @@ var Peer = class {
   close() {
     this.#watchdog.stop();
     this.#connection.close();
+  }
+  /** Plays the spare streams that an offer names, before the browser has applied it. Their packets are already arriving. */
+  #startSpareStreams(trackIds, ssrcs) {
+    for (const { mid, ssrc, receiver } of this.#spareStreams) {
+      const trackId = trackIds[mid];
+      if (!trackId || ssrcs.get(mid) !== ssrc) continue;
+      this.#receivers.set(trackId, receiver);
+      this.#listener.handleMediaArrived();
+    }
   }
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
   #applyRemoteDescription(type, nodeSdp) {
