@@ -41,7 +41,9 @@ type repeatedPacket struct{ rtcp.Packet }
 func (u *uplink) startOutageRepair() {
 	if !u.isResending {
 		u.isResending = true
-		u.ExpectOutage()
+		if u.ExpectOutage(); u.Stream().IsVideo() && !u.peer.session.RepeatsDatagrams {
+			u.ExpectAcknowledgedPackets()
+		}
 		u.extendRetention()
 		u.peer.router.outages = append(u.peer.router.outages, u)
 	}
@@ -116,6 +118,10 @@ func (d *downlink) fetchPacket(sequenceNumber uint16) {
 	u := d.track.source
 	now, o := u.peer.router.now, u.outage
 	index, found := d.FindSourceIndex(sequenceNumber)
+	if found {
+		u.RequirePacket(index)
+		u.scheduleFeedback()
+	}
 	switch {
 	case !found || index >= o.pushedIndex || now.Sub(o.inheritedAt) >= rtpstream.MaxRepairAge || slices.Contains(o.fetchedIndexes, index):
 	case index >= o.firstIndex:

@@ -67,6 +67,7 @@ type Receiver struct {
 	// Until outageEndsAt, a gap belongs to the outage of a takeover.
 	nextGap      gapRule
 	outageEndsAt time.Time
+	optional     optionalRange
 	// isInKeyframe and hasMarker describe the packet before nextIndex.
 	isInKeyframe, hasMarker bool
 	// The stream started or restarted at startedAt, with the frame that has startTimestamp. keyframeAt is the later
@@ -107,6 +108,9 @@ func (r *Receiver) RandomAccessIndex() uint64 { return r.randomAccessIndex }
 func (r *Receiver) Receive(now time.Time, packet Packet) {
 	continuesKeyframe := r.isInKeyframe && packet.Timestamp == r.statistics.lastTimestamp
 	r.updateStatistics(now, packet)
+	if r.optional.isNext && packet.Index >= r.nextIndex {
+		r.recordOptionalGap(packet.Index)
+	}
 	if r.nextGap != usualGap && packet.Index >= r.nextIndex {
 		r.applyGapRule(now, packet)
 	}
@@ -208,6 +212,7 @@ func (r *Receiver) AppendFeedback(packets []rtcp.Packet, now time.Time, roundTri
 // recordRepair removes index from the missing packets. A sender that paces its retransmissions sends the lowest index
 // first, so each later packet keeps two attempts.
 func (r *Receiver) recordRepair(index uint64) {
+	r.optional.removeIndex(index)
 	if position := slices.IndexFunc(r.missing, func(m missingPacket) bool { return m.index == index }); position >= 0 {
 		r.missing = slices.Delete(r.missing, position, position+1)
 		for i := position; i < len(r.missing); i++ {
@@ -280,7 +285,9 @@ func (r *Receiver) pollMissing(now time.Time, roundTripTime time.Duration) (sequ
 	for _, m := range r.missing {
 		isDue := !now.Before(m.dueAt)
 		if isDue && (m.attemptCount == maxNACKAttempts || r.OmitsNACKs && m.attemptCount > 0) {
-			r.abandonPacket(m.index)
+			if !slices.Contains(r.optional.indexes, m.index) {
+				r.abandonPacket(m.index)
+			}
 			continue
 		}
 		if isDue || !m.repeatAt.IsZero() && !now.Before(m.repeatAt) {
