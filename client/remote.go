@@ -275,6 +275,9 @@ func (r *remoteTracks) admitPacket(now time.Time, transportID uint64, trackID st
 	if track.unsubscribe != nil {
 		return false
 	}
+	if transportID != mergedTransportID {
+		track.splicer.OmitSkippedNumbers(transportID, packet)
+	}
 	hasNumber := track.splicer.RewritePacket(now, transportID, packet)
 	track.hasDiscardedPacket = track.hasDiscardedPacket || !hasNumber
 	return hasNumber
