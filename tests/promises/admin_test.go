@@ -89,6 +89,7 @@ func (r *room) repeatCommand(ctx context.Context, random generator, command hist
 		}
 	}
 	r.run.recorder.RecordCommand(r.name, command)
+	r.permissions.addCommand(command, r.run.readClock())
 	r.commands = append(r.commands, command)
 	return command
 }

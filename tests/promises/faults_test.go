@@ -47,9 +47,16 @@ func (r *run) injectFaults(active context.Context) {
 			}
 		})
 	}
+	if *previousBinaryPath != "" {
+		upgrade, nodeScript := &injection{run: r, kind: "upgrade", random: newGenerator("upgrade"), active: active}, r.writeNodeScript()
+		series.Go(func() { upgrade.upgradeCluster(nodeScript) })
+	}
 	startSeries("store", storeFaults, 12)
 	startSeries("owners", ownerFaults, 12)
 	startSeries("replicas", replicaFaults, 8)
+	if *regionCount > 0 {
+		startSeries("regions", regionFaults, 15)
+	}
 	if *hasRelayFaults {
 		startSeries("relays", relayFaults, 3)
 	}

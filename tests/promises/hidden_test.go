@@ -15,7 +15,7 @@ import (
 // have their sessions, so the checks judge them by what the others and the backend see.
 func (r *room) runRecorders(active, calls context.Context) {
 	random := newGenerator(r.name + "/recorders")
-	for sleepFor(active, random.drawDuration(0, 3)) {
+	for r.run.waitForFinalization(active) && sleepFor(active, random.drawDuration(0, 3)) {
 		token, err := r.run.cluster.Key.Sign(auth.Claims{
 			Room: r.name, Identity: drawElement(random, []string{"recorder-a", "recorder-b"}), Kind: protocol.ParticipantRecorder,
 			Grants: auth.Grants{Subscribe: true}, ExpiresAt: time.Now().Add(time.Minute),

@@ -12,6 +12,9 @@ var chatSettings = chat.Settings{DurablePerMinute: 30, LossyPerMinute: 60, Attri
 // sendMessages runs beside runWorkload, through whichever session the participant has, so messages and attribute
 // changes meet its bans and reloads.
 func (p *participant) sendMessages(active, calls context.Context) {
+	if !p.room.run.waitForFinalization(active) {
+		return
+	}
 	var lastCall *client.Call
 	chat.User{
 		Settings: getChatSettings(),

@@ -10,7 +10,8 @@ import (
 
 // network puts a gated proxy on every link between the cluster's processes.
 type network struct {
-	t *testing.T
+	t       *testing.T
+	capture *capture
 	// storeGates is indexed by node and member, and peerGates by the dialing and the accepting node.
 	storeGates, peerGates [][]*netem.Gate
 	// memberGates block the connections that other members open to each member.
@@ -19,8 +20,8 @@ type network struct {
 	peerInterceptor atomic.Pointer[func(peerAddress string, data []byte) bool]
 }
 
-func newNetwork(t *testing.T) *network {
-	return &network{t: t, storeGates: make([][]*netem.Gate, *nodeCount), peerGates: make([][]*netem.Gate, *nodeCount)}
+func newNetwork(t *testing.T, capture *capture) *network {
+	return &network{t: t, capture: capture, storeGates: make([][]*netem.Gate, *nodeCount), peerGates: make([][]*netem.Gate, *nodeCount)}
 }
 
 func (n *network) RouteStore(nodeIndex int, memberAddress string) (string, error) {
@@ -34,6 +35,7 @@ func (n *network) RoutePeer(_ int, peerAddress string) (string, error) {
 		sourceGates[fmt.Sprintf("rsfu/node-%d", source)] = appendGate(&n.peerGates[source])
 	}
 	interceptData := func(data []byte) bool {
+		n.capture.findKeys(data)
 		interceptor := n.peerInterceptor.Load()
 		return interceptor != nil && (*interceptor)(peerAddress, data)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,6 +16,7 @@ import (
 	"github.com/wovenleaf/rsfu/client"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/netem"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/layout"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -51,13 +53,16 @@ type participant struct {
 	faults    clientFaultLog
 
 	// The other fields belong to the goroutine of the workload.
-	random  generator
-	token   string
-	tokenID int
+	random          generator
+	token           string
+	tokenID         int
+	tokenAttributes protocol.Attributes
 	// record is that of the last session.
-	record   *sessionRecorder
-	sources  []*source
-	lastCall *client.Call
+	record  *sessionRecorder
+	sources []*source
+	// fastCamera, if set, lasts as long as the session.
+	fastCamera *source
+	lastCall   *client.Call
 }
 
 func newParticipant(room *room, index int) *participant {
@@ -89,8 +94,14 @@ func (p *participant) getRTT() time.Duration {
 
 func (p *participant) signToken() {
 	claims := auth.Claims{Room: p.room.name, Identity: p.identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(*duration + time.Hour)}
-	claims.Attributes, claims.Grants.Attributes = chatSettings.GetTokenAttributes(), chatSettings.GetAttributeGrants()
+	if p.room.run.isFinalized.Load() {
+		p.tokenAttributes = chatSettings.GetTokenAttributes()
+	}
+	claims.Attributes, claims.Grants.Attributes = p.tokenAttributes, chatSettings.GetAttributeGrants()
 	claims.Grants.Groups = getChatSettings().GetGroupGrants(p.identity)
+	if *regionCount > 0 {
+		claims.Region = layout.FormatRegion(int(crc32.ChecksumIEEE([]byte(p.room.name))) % *regionCount)
+	}
 	if p.index%3 == 2 {
 		claims.IssuedAt = claims.IssuedAt.Add(backendClockSkew)
 	}
@@ -107,8 +118,8 @@ func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
 	if needsNewToken {
 		p.signToken()
 	}
-	info := history.ClientInfo{Identity: p.identity, TokenID: p.tokenID, RTT: p.getRTT(), Observer: p.isObserver, Attributes: chatSettings.GetTokenAttributes()}
-	r := &sessionRecorder{Client: run.recorder.AddClient(p.room.name, info), run: run}
+	info := history.ClientInfo{Identity: p.identity, TokenID: p.tokenID, RTT: p.getRTT(), Observer: p.isObserver, Attributes: p.tokenAttributes}
+	r := &sessionRecorder{Client: run.recorder.AddClient(p.room.name, info), run: run, participant: p}
 	p.record = r
 	p.faults.setSession(r.Client)
 	setStandby := func(url string) { p.standbyIndex.Store(int64(slices.Index(run.cluster.URLs(), url))) }
@@ -117,12 +128,16 @@ func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
 		p.relayIndex.Store(int64(slices.Index(run.cluster.URLs(), welcome.RelayURL)))
 		setStandby(cmp.Or(welcome.Link, &protocol.Link{}).URL)
 	}, setStandby)
-	config.Token, config.Dial, config.NoStandby, config.ManualSubscribe = p.token, p.link.Dial, p.index%4 == 3, p.index%6 == 5 || p.isObserver
+	config.Token, config.Dial, config.NoStandby, config.ManualSubscribe = p.token, p.dialNode, p.index%4 == 3, p.index%6 == 5 || p.isObserver
 	for _, index := range p.random.Perm(*nodeCount) {
 		config.URLs = append(config.URLs, run.cluster.Nodes[index].URL)
 	}
 	if !p.isObserver {
 		config.Tracks = []*client.LocalTrack{p.addSource(protocol.KindAudio)}
+	}
+	if p.index == 0 && *hasFastCamera {
+		p.fastCamera = startSource(r, protocol.KindVideo, fastPacketInterval)
+		config.Tracks = append(config.Tracks, p.fastCamera.LocalTrack)
 	}
 	r.RecordJoinCall()
 	session, err := client.Join(calls, config)
@@ -136,6 +151,10 @@ func (p *participant) closeSession() {
 		p.record.RecordClose()
 		session.Close()
 	}
+	if p.fastCamera != nil {
+		p.fastCamera.stopWriting()
+		p.fastCamera = nil
+	}
 	for len(p.sources) > 0 {
 		p.removeLastSource()
 	}
@@ -148,7 +167,7 @@ func (p *participant) recordFinalRoster() {
 }
 
 func (p *participant) addSource(kind protocol.TrackKind) *client.LocalTrack {
-	added := startSource(p.record, kind)
+	added := startSource(p.record, kind, packetInterval)
 	p.sources = append(p.sources, added)
 	return added.LocalTrack
 }

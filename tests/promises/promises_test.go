@@ -15,19 +15,25 @@ import (
 )
 
 var (
-	seed             = flag.Uint64("seed", 1, "seed of the workload and the faults")
-	duration         = flag.Duration("duration", 36*time.Second, "time in which changes and faults start")
-	nodeCount        = flag.Int("nodes", 3, "number of nodes, at least 3")
-	memberCount      = flag.Int("members", 3, "number of store members: 3 or 5")
-	roomCount        = flag.Int("rooms", 3, "number of rooms with participants")
-	largestRoomSize  = flag.Int("largest-room", 6, "participants in the largest room; the nth room has an nth of them, and at least 3")
-	faultPattern     = flag.String("faults", "", "regular expression that selects the kinds of fault (default: all)")
-	hasRecorders     = flag.Bool("recorders", false, "let hidden recorders join and leave each room")
-	hasGroups        = flag.Bool("groups", false, "let the backend assign breakout groups, and participants enter them")
-	hasRelayFaults   = flag.Bool("relays", false, "add the faults of relays and of the owners behind them")
-	binaryPath       = flag.String("binary", "", "rsfu executable (default: built from this checkout)")
-	outputDirectory  = flag.String("output-directory", "", "directory that keeps the logs and the history (default: a temporary one, which is kept after a failure)")
-	historyDirectory = flag.String("history", "", "check the history in this directory instead of running a cluster")
+	seed               = flag.Uint64("seed", 1, "seed of the workload and the faults")
+	duration           = flag.Duration("duration", 36*time.Second, "time in which changes and faults start")
+	nodeCount          = flag.Int("nodes", 3, "number of nodes, at least 3")
+	memberCount        = flag.Int("members", 3, "number of store members: 3 or 5")
+	roomCount          = flag.Int("rooms", 3, "number of rooms with participants")
+	largestRoomSize    = flag.Int("largest-room", 6, "participants in the largest room; the nth room has an nth of them, and at least 3")
+	faultPattern       = flag.String("faults", "", "regular expression that selects the kinds of fault (default: all)")
+	hasRecorders       = flag.Bool("recorders", false, "let hidden recorders join and leave each room")
+	hasGroups          = flag.Bool("groups", false, "let the backend assign breakout groups, and participants enter them")
+	hasRelayFaults     = flag.Bool("relays", false, "add the faults of relays and of the owners behind them")
+	nodeFlags          = flag.String("node-flags", "", "flags of every node, separated by spaces, such as --moving-transport")
+	regionCount        = flag.Int("regions", 0, "number of regions, at least 3, whose faults are then added (default: none)")
+	auditsWire         = flag.Bool("wire", false, "decrypt and check the datagrams that the clients receive on moving transports")
+	hasFastCamera      = flag.Bool("fast-camera", false, "let each tutor send 1,000 video packets a second, which reaches the ends of index grants")
+	hedgesAudio        = flag.Bool("hedged-audio", false, "require that a single fault of an owner loses no audio")
+	previousBinaryPath = flag.String("previous-binary", "", "rsfu executable of the previous release, which the run upgrades, rolls back and upgrades again")
+	binaryPath         = flag.String("binary", "", "rsfu executable (default: built from this checkout)")
+	outputDirectory    = flag.String("output-directory", "", "directory that keeps the logs and the history (default: a temporary one, which is kept after a failure)")
+	historyDirectory   = flag.String("history", "", "check the history in this directory instead of running a cluster")
 )
 
 // requiredChecks must have examined a case in every run. The others need a particular fault or coincidence.
@@ -36,7 +42,11 @@ var requiredChecks = []int{1, 6, 7, 8, 9, 11, 12, 13, 14, 17, 18, 19, 21, 22, 23
 func TestPromisesHoldUnderFaults(t *testing.T) {
 	directory := *historyDirectory
 	if directory == "" {
-		directory = startRun(t).recordHistory()
+		run := startRun(t)
+		directory = run.recordHistory()
+		if *auditsWire {
+			auditWire(t, run.capture)
+		}
 	}
 	result, err := checker.Check(directory)
 	require.NoError(t, err)

@@ -1,6 +1,7 @@
 package promises_test
 
 import (
+	"fmt"
 	"sync/atomic"
 
 	"github.com/wovenleaf/rsfu/client"
@@ -11,7 +12,8 @@ import (
 // sessionRecorder writes the history of one session from the SDK's callbacks.
 type sessionRecorder struct {
 	*history.Client
-	run *run
+	run         *run
+	participant *participant
 	// session is nil until Join has returned it.
 	session atomic.Pointer[client.Session]
 }
@@ -20,7 +22,7 @@ type sessionRecorder struct {
 // and onStandby the URL of each standby that an owner names in a heartbeat.
 func (r *sessionRecorder) newConfig(onWelcome func(protocol.Welcome), onStandby func(url string)) client.Config {
 	return client.Config{
-		OnEvent: r.RecordApplied, OnStateChange: r.recordState, OnPacket: r.recordPacket,
+		OnEvent: r.recordEvent, OnStateChange: r.recordState, OnPacket: r.recordPacket,
 		Trace: &client.Trace{
 			Sent: r.RecordSent, Closed: r.RecordDisconnected, Activated: r.RecordActivated, Requested: r.RecordRequested, Completed: r.RecordCompleted,
 			Received: func(generation uint64, url string, message protocol.ServerMessage) {
@@ -34,9 +36,15 @@ func (r *sessionRecorder) newConfig(onWelcome func(protocol.Welcome), onStandby 
 				onWelcome(welcome)
 			},
 			Transition: func(step client.SignalingTransition) { r.RecordTransition(history.Transition(step)) },
+			Moved:      r.RecordMoved,
 			Duplicate:  r.run.recorder.RecordFilteredDuplicate,
 		},
 	}
+}
+
+func (r *sessionRecorder) recordEvent(event protocol.Event) {
+	r.RecordApplied(event)
+	r.participant.room.permissions.addEvent(event, r.run.readClock())
 }
 
 func (r *sessionRecorder) recordState(state client.State) {
@@ -49,6 +57,9 @@ func (r *sessionRecorder) recordState(state client.State) {
 
 func (r *sessionRecorder) recordPacket(received client.Packet) {
 	packet, err := parsePayload(received.TrackID, received.RTP.Payload)
+	if publisher := r.run.capture.getPublisher(received.TrackID); err == nil && publisher != received.Identity {
+		err = fmt.Errorf("a packet of %s has the identity %q", publisher, received.Identity)
+	}
 	if err != nil {
 		r.RecordCorruptPacket(received.TrackID, err)
 		return

@@ -29,11 +29,12 @@ type room struct {
 	// urgentTargets receives identities that the moderator silences at once.
 	urgentTargets chan string
 	// commands belongs to the moderator's goroutine.
-	commands []history.Command
+	commands    []history.Command
+	permissions *permissionLog
 }
 
 func newRoom(run *run, name string, size int) *room {
-	r := &room{run: run, urgentTargets: make(chan string, 1), name: name}
+	r := &room{run: run, urgentTargets: make(chan string, 1), name: name, permissions: newPermissionLog()}
 	for index := range size {
 		r.participants = append(r.participants, newParticipant(r, index))
 	}
@@ -67,7 +68,7 @@ func (r *room) moderateParticipants(active, calls context.Context) {
 	liftingKinds := map[history.CommandKind]history.CommandKind{history.Ban: history.Unban, history.WithdrawGrant: history.RestoreGrant}
 	var unlifted []history.Command
 	restrictIdentity := func(identity string) {
-		if *hasGroups && random.IntN(3) > 0 {
+		if *hasGroups && r.run.isFinalized.Load() && random.IntN(3) > 0 {
 			r.assignGroups(calls, random)
 		} else if command := r.sendCommand(calls, random, drawElement(random, kinds), identity); liftingKinds[command.Kind] != "" {
 			unlifted = append(unlifted, command)

@@ -1,6 +1,7 @@
 package promises_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"hash/crc32"
@@ -10,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -39,6 +41,7 @@ type run struct {
 	historyDirectory string
 	cluster          *localcluster.Cluster
 	network          *network
+	capture          *capture
 	receiver         *receiver
 	nodeLogs         *nodelog.Scanner
 	// adminToken authorizes requests to the admin API.
@@ -50,6 +53,8 @@ type run struct {
 	nodeLocks []sync.RWMutex
 	// storeLock is held during each fault of the store.
 	storeLock sync.Mutex
+	// isFinalized is false until an upgrade has ended.
+	isFinalized atomic.Bool
 }
 
 func startRun(t *testing.T) *run {
@@ -63,19 +68,26 @@ func startRun(t *testing.T) *run {
 		*outputDirectory = createOutputDirectory(t)
 		t.Cleanup(func() { *outputDirectory = "" })
 	}
-	r := &run{t: t, historyDirectory: filepath.Join(*outputDirectory, "history"), network: newNetwork(t), nodeLocks: make([]sync.RWMutex, *nodeCount)}
+	r := &run{t: t, historyDirectory: filepath.Join(*outputDirectory, "history"), nodeLocks: make([]sync.RWMutex, *nodeCount)}
 	settings := history.Settings{
 		Scenario: "promises", Seed: int64(*seed), ResumeWindow: resumeWindow, StoreMemberCount: *memberCount, NodeCount: *nodeCount,
-		HasWebhooks: true, MayLoseVotes: true,
+		HasWebhooks: true, MayLoseVotes: true, HedgesAudio: *hedgesAudio,
 	}
 	var err error
 	r.recorder, err = history.Create(r.historyDirectory, settings, &history.Marks{})
 	require.NoError(t, err)
 	t.Logf("seed %d, started at %s", *seed, time.Now().Format(time.RFC3339Nano))
+	r.capture = newCapture(r.readClock)
+	r.network = newNetwork(t, r.capture)
 	r.receiver = newReceiver(r)
+	nodeArguments := []string{"--webhook-url", r.receiver.getURL()}
+	if *previousBinaryPath == "" {
+		nodeArguments = append(nodeArguments, strings.Fields(*nodeFlags)...)
+		r.isFinalized.Store(true)
+	}
 	r.cluster = clustertest.Start(t, localcluster.Config{
-		Binary: *binaryPath, Directory: *outputDirectory, NodeCount: *nodeCount, StoreMemberCount: *memberCount,
-		Router: r.network, RouteMember: r.network.routeMember, NodeArguments: []string{"--webhook-url", r.receiver.getURL()},
+		Binary: cmp.Or(*previousBinaryPath, *binaryPath), Directory: *outputDirectory, NodeCount: *nodeCount, StoreMemberCount: *memberCount, Regions: getRegions(),
+		Router: r.network, RouteMember: r.network.routeMember, NodeArguments: nodeArguments,
 	})
 	var logPaths []string
 	for _, node := range r.cluster.Nodes {

@@ -16,7 +16,9 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-const packetInterval = 40 * time.Millisecond
+const packetInterval, fastPacketInterval = 40 * time.Millisecond, time.Millisecond
+
+var trackIDBytes = len(client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio}).ID())
 
 // payloadSuffix follows a payload's codec header and its track id.
 type payloadSuffix struct {
@@ -45,12 +47,13 @@ type source struct {
 	nextNumber uint64
 }
 
-func startSource(record *sessionRecorder, kind protocol.TrackKind) *source {
+func startSource(record *sessionRecorder, kind protocol.TrackKind, interval time.Duration) *source {
 	s := &source{record: record, kind: kind, stop: make(chan struct{})}
 	s.needsKeyframe.Store(true)
 	s.LocalTrack = client.NewLocalTrack(client.TrackConfig{Kind: kind, OnKeyframeRequest: func() { s.needsKeyframe.Store(true) }})
+	record.run.capture.addTrack(s.ID(), record.participant.identity)
 	go func() {
-		for ticks := time.Tick(packetInterval); ; {
+		for ticks := time.Tick(interval); ; {
 			select {
 			case <-ticks:
 				s.writePacket(record.run.readClock())
@@ -93,6 +96,16 @@ func (s *source) writePacket(now time.Duration) {
 		packet.Write = history.WriteRejected
 	}
 	s.record.RecordPacketSent(s.ID(), packet)
+}
+
+// splitPayload reads payload from its end, so it also reads the newest packet of redundant audio. trackID is empty if payload is too short.
+func splitPayload(payload []byte) (trackID string, suffix payloadSuffix) {
+	end := len(payload) - binary.Size(suffix)
+	if end < trackIDBytes {
+		return "", suffix
+	}
+	_, _ = binary.Decode(payload[end:], binary.BigEndian, &suffix) // The length is checked.
+	return string(payload[end-trackIDBytes : end]), suffix
 }
 
 func parsePayload(trackID string, payload []byte) (history.Packet, error) {
