@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	// Advance packets precede a stream's packets until feedback confirms them. Their interval grows between these, so that
-	// a stream usually sends three flights.
-	minAdvanceInterval, maxAdvanceInterval = 15 * time.Millisecond, 400 * time.Millisecond
-	advanceIntervalFactor                  = 5
+	// Advance packets precede a stream's packets until feedback confirms them. The second flight follows after
+	// secondFlightDelay. Further ones wait a round trip and feedbackMargin, so a stream usually sends two.
+	secondFlightDelay, feedbackMargin = 15 * time.Millisecond, 150 * time.Millisecond
 	// maxAcknowledgementLag is how far behind a stream's newest packet feedback can confirm an advance.
 	maxAcknowledgementLag = 512
 
@@ -34,7 +33,7 @@ const (
 // feedback, from when on the receiver rejects the other replica. Without transport-wide numbers, an earlier report replaces the feedback.
 type advance struct {
 	rolloverOffset uint64
-	interval       time.Duration
+	flightCount    int
 	nextAt         time.Time
 	// firstNumber is the lowest that has been sent only after the advance packets.
 	firstNumber uint64
@@ -58,8 +57,11 @@ func (g *grantedStream) startAdvance() {
 func (g *grantedStream) sendAdvancePackets() {
 	p, a := g.peer.peer, &g.advance
 	if indexes := g.stream.AdvanceIndexes(); len(indexes) > 0 && !p.router.now.Before(a.nextAt) {
-		a.interval = min(max(advanceIntervalFactor*a.interval, minAdvanceInterval), maxAdvanceInterval)
-		a.nextAt = p.router.now.Add(a.interval)
+		delay := p.session.RoundTripTime + feedbackMargin
+		if a.flightCount++; a.flightCount == 1 {
+			delay = secondFlightDelay
+		}
+		a.nextAt = p.router.now.Add(delay)
 		w := p.router.worker
 		w.destination = p.address
 		for _, index := range indexes {

@@ -15,6 +15,8 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
+const advancePayloadType = 127
+
 var moveSeedCount = flag.Uint64("move-seeds", 6, "the number of random schedules of moves")
 
 // requireUninterrupted requires that fault and the following second cost no packet and no keyframe request.
@@ -292,10 +294,23 @@ func TestLossBeforeTheCheckpointIsFetchedOrReplacedAtOnce(t *testing.T) {
 	require.Len(t, subscriber.audio, int(s.publisher.audioCount)-3)
 }
 
+func TestTakeoverSendsTwoFlightsOfAdvancePacketsPerStream(t *testing.T) {
+	t.Parallel()
+	s, advanceCount := newMoveSimulation(t, 1, 0), 0
+	s.subscribers[0].isLost = func(datagram []byte) bool {
+		if datagram[1] == advancePayloadType {
+			advanceCount++
+		}
+		return datagram[1] == advancePayloadType && advanceCount == 2
+	}
+	s.requireUninterrupted(func() { s.crashAndTakeOver(60 * time.Millisecond) })
+	require.Equal(t, 3*(2+3), advanceCount, "the video's first flight is doubled")
+}
+
 func TestLostAdvanceLeadsToANewSSRC(t *testing.T) {
 	t.Parallel()
 	s := newMoveSimulation(t, 1, 0)
-	s.subscribers[0].isLost = func(datagram []byte) bool { return datagram[1] == 127 }
+	s.subscribers[0].isLost = func(datagram []byte) bool { return datagram[1] == advancePayloadType }
 	s.crashAndTakeOver(60 * time.Millisecond)
 	s.runFor(7 * time.Second)
 	s.requirePlaying()

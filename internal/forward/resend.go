@@ -78,7 +78,7 @@ func (d *downlink) protectResentPacket(packet *rtpstream.Packet) {
 
 // countAdvanceCopies returns how often g sends each packet of its current flight. The loss of one would cost an outage's whole burst.
 func (g *grantedStream) countAdvanceCopies() int {
-	if g.advance.interval == minAdvanceInterval && g.downlink.Stream().IsVideo() && g.peer.peer.session.RoundTripTime >= rtpstream.MinLongRoundTrip {
+	if g.advance.flightCount == 1 && g.downlink.Stream().IsVideo() && g.peer.peer.session.RoundTripTime >= rtpstream.MinLongRoundTrip {
 		return 2
 	}
 	return 1
