@@ -24,6 +24,8 @@ type grantedStream struct {
 	closedAt time.Time
 	position rtpstream.Position
 
+	// reducedAt is zero unless a lower frame rate waits for the end of the pin.
+	reducedAt time.Time
 	hold      hold
 	advance   advance
 	isWatched bool
@@ -83,7 +85,7 @@ func (g *grantedStream) applyRollover() {
 func (g *grantedStream) detachDownlink() {
 	d := g.downlink
 	d.endPinning()
-	g.downlink, g.closedAt, g.position, g.hold = nil, d.peer.router.now, d.GetPosition(), hold{}
+	g.downlink, g.closedAt, g.position, g.hold, g.reducedAt = nil, d.peer.router.now, d.GetPosition(), hold{}, time.Time{}
 	g.watch()
 }
 
@@ -156,7 +158,7 @@ func (g *grantedStream) assignNumber(sourceIndex uint64, packet *rtpstream.Packe
 		g.peer.MarkPositionChanged(g.ssrc)
 	}
 	g.peer.MarkStreamsChanged()
-	isSwitching := d.track.simulcast != nil && d.level.Spatial != d.track.layer
+	isSwitching := d.track.simulcast != nil && d.level.Spatial != d.track.layer || !g.reducedAt.IsZero()
 	stream.SetPinning(!isSwitching)
 	if d.steadyStream, g.hasSent = nil, true; !isSwitching && len(stream.AdvanceIndexes()) == 0 {
 		d.steadyStream = stream

@@ -49,7 +49,8 @@ type roomMirror struct {
 
 	formerStandbys []*formerStandby
 	nextRequestAt  time.Time
-	held           []*downlink
+	// held and reducing are the downlinks that wait for the end of a pin, without and with sending.
+	held, reducing []*downlink
 	// counts are added to the engine's at the next maintenance.
 	counts mirror.Counts
 }

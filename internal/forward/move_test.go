@@ -275,6 +275,24 @@ func TestReducedFrameRateRestartsAtOneKeyframe(t *testing.T) {
 	require.Equal(t, []int{1, 0}, []int{s.subscribers[0].jumpCount, s.subscribers[1].jumpCount})
 }
 
+func TestLowerFrameRateWaitsForASlowStandbyWithoutAKeyframe(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180)
+	d := s.active.router.peers[peerKey{transportID: 1}].downlinks[200]
+	s.requireUninterrupted(func() {
+		s.active.isCutOff = true
+		for step := range 7 {
+			s.active.table.Transports[1].InheritedLimit = table.InheritedLimit{Epoch: int64(step), Bitrate: 55_000}
+			s.active.applyTable()
+			s.runFor(MirrorInterval)
+			s.active.isCutOff = false
+			require.True(t, d.ForwardsEveryFrame() || step > 3, "the pin lasts until the repeated message")
+		}
+		require.False(t, d.ForwardsEveryFrame())
+	})
+	require.Zero(t, s.getCounts().Holds)
+}
+
 func TestLossBeforeTheCheckpointIsFetchedOrReplacedAtOnce(t *testing.T) {
 	t.Parallel()
 	s := newMoveSimulation(t, 1, 0)

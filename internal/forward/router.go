@@ -82,6 +82,9 @@ func (r *router) processBatch(w *worker, now time.Time, batch *inputBatch) {
 	if !now.Before(r.nextMaintenanceAt) {
 		r.runMaintenance()
 	}
+	if r.mirror != nil {
+		r.mirror.applyReductions()
+	}
 	r.receiveDatagrams(batch.datagrams)
 	r.advanceReplays()
 	if r.mirror != nil {

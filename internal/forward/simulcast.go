@@ -217,11 +217,11 @@ func (d *downlink) setLevel(level layers.Level, demand uint8) {
 func (d *downlink) applyTemporalLayer() {
 	switch layer := d.track.layer; {
 	case layer == d.level.Spatial:
-		d.SetTemporalLayer(d.level.Temporal)
+		d.requestTemporalLayer(d.level.Temporal)
 	case layer > d.level.Spatial && d.demand < layer && d.peer.session.Estimator.IsLimited():
-		d.SetTemporalLayer(layers.FullFrameRate - 1)
+		d.requestTemporalLayer(layers.FullFrameRate - 1)
 	default:
-		d.SetTemporalLayer(layers.FullFrameRate)
+		d.requestTemporalLayer(layers.FullFrameRate)
 	}
 }
 

@@ -42,7 +42,7 @@ A downlink has no RTX, so it has one SSRC and one index. The Go SDK's and a brow
 | --- | --- | --- |
 | Which mapping does a packet have? | The difference between the packet and its source, computed for each one | The `Sender`'s current offsets, which are wrong for a packet of an earlier run |
 | May a packet of an earlier mapping be retransmitted? | Yes, unless a pin covers its number | No. Every change of the frame rate would have ended the repairs before it |
-| A pinned mapping must change | The packets wait up to 60 ms for the standby, or 150 ms for video, and then skip the pin. Mutes, pauses and layer switches end the pin beforehand | |
+| A pinned mapping must change | The packets wait up to 60 ms for the standby, or 150 ms for video, and then skip the pin. Mutes, pauses and layer switches end the pin beforehand. A lower frame rate is postponed for up to 1 s instead | Holding those packets too. With a slow standby, an overloaded node would have caused a keyframe by each reduction |
 | Which uplinks are resent? | Those with a pinned downlink. The others accept nothing below their first original packet | All. A phone would resend layers that nobody receives |
 | Where does an unpinned video start? | At a keyframe that arrives after the resent packets, which costs it a round trip if the same layer has pinned subscribers | At any keyframe. The old owner may have forwarded a resent one under other numbers |
 | Its timestamps and picture ids | The downlink's last position, the source's last frame numbers, and a margin of 200 picture ids and 60 TL0 indexes | A position in every message: up to 58,000 records per node |
