@@ -45,7 +45,7 @@ func (g textGenerator) drawAttributes(keyCount, byteCount int) protocol.Attribut
 }
 
 // addLargestSession joins with every field at its limit, and stores the longest rejections.
-func (g textGenerator) addLargestSession(t *testing.T, builder *BatchBuilder, kind protocol.ParticipantKind) {
+func (g textGenerator) addLargestSession(t *testing.T, builder *BatchBuilder, kind protocol.ParticipantKind) SecretHash {
 	hash, claims, join := HashSecret(g.drawKey(32)), newHiddenClaims(g.drawText(protocol.MaxNameBytes), kind), protocol.Join{AutoSubscribe: true}
 	claims.Name = g.drawText(protocol.MaxNameBytes)
 	for range protocol.MaxTopicListBytes / 4 {
@@ -67,6 +67,7 @@ func (g textGenerator) addLargestSession(t *testing.T, builder *BatchBuilder, ki
 		require.Nil(t, commandChange(builder, protocol.AttributeChange{Participants: byIdentity{claims.Identity: attributes}}))
 	}
 	g.addLongestRejections(t, builder, hash, claims.Grants.Attributes.Others[0])
+	return hash
 }
 
 func (g textGenerator) addLongestRejections(t *testing.T, builder *BatchBuilder, hash SecretHash, grantedKey string) {
@@ -88,6 +89,8 @@ func (g textGenerator) buildLargestState(t *testing.T, addParticipants func(*tes
 	for range protocol.MaxHiddenParticipants {
 		g.addLargestSession(t, builder, protocol.ParticipantHidden)
 	}
+	recorder := g.addLargestSession(t, builder, protocol.ParticipantRecorder)
+	require.Nil(t, sendRequest(builder, recorder, protocol.ActionRequestSuccessor, "").Error)
 	g.addLargestSession(t, builder, protocol.ParticipantRecorder)
 	require.Nil(t, commandChange(builder, protocol.AttributeChange{Room: g.drawAttributes(protocol.MaxRoomAttributes, protocol.MaxRoomAttributeBytes)}))
 	members := protocol.GroupMembers{}
