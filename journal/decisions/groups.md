@@ -24,9 +24,19 @@ The media engine did not change: it forwards, repairs and hedges only for the do
 
 ## What it costs
 
-A room without groups pays one `len` per publisher. The largest snapshot, which now has the groups and their grants, takes 1,358,176 bytes of the 1,556,480 that a commit may have.
+A room without groups pays one `len` per publisher. `TestLargestFinalizedSnapshotFitsTheStoreRequestLimit` includes the groups and their grants.
 
 ## A mistake that the design invites
 
 A removed session gets the events of its batch only up to its own end. Cutting the events first and redacting them afterward starts the backward walk from the wrong group
 if a later event of that batch assigns the same identity. `sendEvents` redacts first.
+
+## What the checks can find
+
+| Mutation | Found by |
+| --- | --- |
+| `Roster.Subscriptions` ignores the groups | The `groups` scenario: 517 violations in 45 s, of checks 8 and 19 among others |
+| A standby does not apply a change of the groups | `TestConfirmedGroupsHoldOnEveryReplica` |
+| A replay is judged by the reader's current group | The unit tests of `messages`, and check 24 in one of two runs of `tests/promises -groups` of 40 s |
+
+The scenario missed the last one in two runs. It has no backend, so nobody is assigned while offline. Run `tests/promises -groups` after a change to replays.

@@ -15,6 +15,7 @@ plus the wait for keyframes.
 | **The first asks for a successor, learns of its join by an event, and stays for 3 s** | Chosen. One request and one event, which only that recorder sees |
 
 The wait for a successor is 4 s, so that both together end before Docker's SIGKILL at 10 s. The recorder keeps recording while it waits, so a stop without a successor loses nothing more than before.
+[The measured overlap](../../docs/performance.md#recording) covers the successor's wait for keyframes.
 
 ## What the overlap broke
 
