@@ -75,7 +75,7 @@ func updateInheritance(previous *inheritance, offered table.Inheritable, config 
 		return nil
 	}
 	next.negotiator, err = negotiation.Restore(negotiation.Config{
-		Role: negotiation.Impolite, Candidates: config.Endpoint.Candidates, FirstSSRC: new(offered.FirstSSRC + table.ReservedSSRCCount), Random: config.Random,
+		Role: negotiation.Impolite, Candidates: config.Endpoint.Candidates, FirstSSRC: new(offered.FirstSSRC), Random: config.Random,
 		ControlsICE: next.header.ControlsICE,
 	}, offered.Signaling[headerLength:])
 	if err != nil {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
@@ -12,22 +11,10 @@ import (
 
 // A standby that takes a room over continues either all of the transports that its clients have to the owner, or none.
 // The clients then use their second transports, as clients without protocol.CapabilityMovingTransport always do.
-const (
-	// replacedLifetime is how long a second transport carries copies of the audio after a move. It exceeds the round trip
-	// after which the publishers' packets arrive on the moved one.
-	replacedLifetime = time.Second
-	// The owner claims the room again from minGrantClaimDelay to twice that after the loss of a standby. That spreads the
-	// claims that a lost zone causes, and lets its takeovers go first.
-	minGrantClaimDelay = time.Second
-	// In a planned move the owner pauses its negotiations for ClaimTimeout, at most once per minPauseInterval. The target waits
-	// for settleDelay, in which the mirror delivers the owner's last state, so no client has another one at the move.
-	minPauseInterval = ClaimTimeout + time.Second
-	settleDelay      = 150 * time.Millisecond
-	// moveDelay is how long a client may take to learn of the move. The pause lasts no longer on a replica that is the standby again.
-	moveDelay = 300 * time.Millisecond
-	// grantRequestTimeout ends a table.GrantRequest that the engine has not repeated.
-	grantRequestTimeout = time.Second
-)
+
+// replacedLifetime is how long a second transport carries copies of the audio after a move. It exceeds the round trip
+// after which the publishers' packets arrive on the moved one.
+const replacedLifetime = time.Second
 
 // TransitionTransportsMoved tells that a standby has continued its clients' transports. TransitionLinksUsed tells that it
 // could not, although it had a copy of one.
@@ -43,9 +30,6 @@ const (
 	reasonNoGrant      = "no_grant"
 	reasonUnconfirmed  = "unconfirmed"
 )
-
-// GrantRequest is the Input that carries a table.GrantRequest.
-type GrantRequest table.GrantRequest
 
 // mover is a replica's state of the moving transport.
 type mover struct {
@@ -119,47 +103,6 @@ func (m *mover) canMove(sessions []*session, epoch int64) bool {
 	return len(m.inheritances) > 0 && slices.ContainsFunc(sessions, hasLink) && m.findObstacle(sessions, epoch) == ""
 }
 
-// awaitsConfirmations reports whether a planned claim should wait, because every client expects to move and one may not be able to yet.
-func (r *Replica) awaitsConfirmations() bool {
-	isExpected := false
-	for _, session := range r.sessions {
-		if t := session.transport; t != nil && t.hasStreams {
-			if isExpected = t.move.movable.TransportID != 0; !isExpected {
-				return false
-			}
-		}
-	}
-	isSettled := r.uptime < r.mergesOffersAt && r.uptime >= r.mergesOffersAt-ClaimTimeout+settleDelay
-	return isExpected && !r.isActive() && (!isSettled || r.mover.findObstacle(r.sessions, r.position.Epoch) != "")
-}
-
-// pauseNegotiations keeps the state of the owner's transports until the target of a planned move has continued them.
-func (r *Replica) pauseNegotiations() {
-	if m := &r.mover; r.uptime >= m.nextPauseAt {
-		m.pausedUntil, m.nextPauseAt = r.uptime+ClaimTimeout, r.uptime+minPauseInterval
-		for _, session := range r.sessions {
-			// A transport without an exchange is in no mirror.
-			if t := session.transport; t != nil && t.move.MayMove && t.entry != nil {
-				t.negotiator.SetPaused(true)
-			}
-		}
-	}
-}
-
-// resumeNegotiationIfDue ends the pause of the session's transport.
-func (r *Replica) resumeNegotiationIfDue(session *session) {
-	t := session.transport
-	if !t.negotiator.IsPaused() || r.uptime < r.mover.pausedUntil || session.connection == nil {
-		return
-	}
-	t.negotiator.SetPaused(false)
-	if t.requestOffer(r.uptime); t.move.heldOffer != nil {
-		held := t.move.heldOffer
-		t.move.heldOffer = nil
-		r.handleNegotiation(session, protocol.Negotiation{Offer: held})
-	}
-}
-
 // moveTransports precedes the activation that ends the forwarding of the owner of epoch. A move cannot be reversed, so
 // none happens if mayYield is set.
 func (r *Replica) moveTransports(epoch int64, mayYield bool) {
@@ -216,12 +159,6 @@ func (r *Replica) handleMoved(session *session, moved protocol.TransportVersion)
 	}
 }
 
-func (r *Replica) handleVote(session *session, vote protocol.Ballot) {
-	if t := session.transport; t.move.MayMove && vote.TransportID == t.generation && vote.Number != t.move.Vote {
-		t.move.Vote, r.tableChanged = vote.Number, true
-	}
-}
-
 // getWelcomedID returns protocol.Welcome.TransportID.
 func (t *transport) getWelcomedID() uint64 {
 	if t.move.isUnconfirmed() && t.move.welcomesReplaced {
@@ -268,50 +205,6 @@ func (r *Replica) advanceMove(session *session) {
 		r.sendHeartbeat(session, protocol.Heartbeat{})
 	}
 	r.resumeNegotiationIfDue(session)
-}
-
-func (input GrantRequest) applyTo(r *Replica) {
-	index := slices.IndexFunc(r.sessions, func(session *session) bool {
-		return session.transport != nil && uint64(session.transport.connection) == input.TransportID
-	})
-	if index < 0 || r.isStopped {
-		return
-	}
-	session := r.sessions[index]
-	if input.HasFailed {
-		r.abandonTransport(session)
-		return
-	}
-	if t := session.transport; t.negotiator.RenewSSRCs(input.SSRCs) {
-		t.requestOffer(r.uptime)
-	}
-	if input.Ballot != 0 {
-		r.sendToSession(session, protocol.ServerMessage{Ballot: &protocol.Ballot{TransportID: session.transport.generation, Number: input.Ballot}})
-	}
-	if input.NeedsClaim && r.writer != nil {
-		r.requestGrantClaim()
-	}
-}
-
-// abandonTransport ends a transport whose indexes belong to another replica. Only that of an active replica is in use.
-func (r *Replica) abandonTransport(session *session) {
-	if r.isActive() {
-		r.discardTransport(session, string(protocol.CodeTransportFailed), errors.New("the previous owner's transport could not be continued"))
-		return
-	}
-	session.transport, r.tableChanged = nil, true
-	r.closeConnection(session, protocol.Errorf(protocol.CodeTransportFailed, "another node may have continued the transport"))
-}
-
-// requestGrantClaim starts a new epoch, which gives this replica the indexes that a lost standby has not used.
-func (r *Replica) requestGrantClaim() {
-	m, w := &r.mover, r.writer
-	if m.claimAt == 0 || r.uptime-m.claimRequestedAt > grantRequestTimeout {
-		m.claimAt = r.uptime + minGrantClaimDelay + time.Duration(r.config.Random.Int64N(int64(minGrantClaimDelay)))
-	}
-	if m.claimRequestedAt = r.uptime; r.uptime >= m.claimAt && !w.status.Degraded && w.handover.target == nil {
-		m.claimAt, r.effects.NeedsReclaim = 0, true
-	}
 }
 
 // appendMoveEntries appends the session's passive or replaced entry, if it has one.

@@ -136,7 +136,7 @@ func (r *Replica) stop() {
 	for _, session := range r.sessions {
 		r.closeConnection(session, errStopped)
 	}
-	r.sessions, r.isStopped, r.tableChanged = nil, true, true
+	r.sessions, r.mover.inheritances, r.isStopped, r.tableChanged = nil, nil, true, true
 }
 
 func (r *Replica) fail(err error) {

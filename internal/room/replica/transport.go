@@ -85,7 +85,7 @@ func (r *Replica) replaceTransport(session *session, attach Attach, resumed bool
 	if move.MayMove = r.config.MovesTransports && attach.Hello.HasCapability(protocol.CapabilityMovingTransport) && config.SignUfrag == nil; move.MayMove {
 		move.FirstSSRC = r.config.Random.Uint32()
 		move.ControlsICE = attach.Hello.HasCapability(protocol.CapabilityNomination)
-		config.FirstSSRC, config.ControlsICE = new(move.FirstSSRC+table.ReservedSSRCCount), move.ControlsICE
+		config.FirstSSRC, config.ControlsICE = new(move.FirstSSRC), move.ControlsICE
 	}
 	session.transport = &transport{
 		move:       move,

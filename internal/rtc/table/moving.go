@@ -1,8 +1,5 @@
 package table
 
-// ReservedSSRCCount is how many SSRCs from Move.FirstSSRC on belong to the engine. The negotiation uses those that follow.
-const ReservedSSRCCount = 16
-
 // Move is a transport's part in moves between replicas. The zero value is that of a transport that stays on its replica.
 type Move struct {
 	// MayMove makes the engine encrypt under index grants, and mirror the transport to the standby.

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"encoding/binary"
-	"iter"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
@@ -22,13 +21,6 @@ func (s *Session) EncryptAdvance(buffer []byte, ssrc uint32, index uint64) []byt
 	buffer = binary.BigEndian.AppendUint16(append(buffer[:0], versionBits|paddingBit, advancePayloadType), uint16(index))
 	buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, 0), ssrc)
 	return s.keys.localRTP.sealRTP(buffer, []byte{advancePadding}, ssrc, index)
-}
-
-// ExpectAdvances prepares inbounds for the outage of a takeover. An advance packet has the same effect.
-func (s *Session) ExpectAdvances(inbounds iter.Seq[*Inbound]) {
-	for inbound := range inbounds {
-		inbound.ExpectOutage()
-	}
 }
 
 // acceptNumber returns the RTP number of the packet with the SRTP index. isNew is false if any node has delivered that before.

@@ -5,7 +5,6 @@ package mediaclient
 import (
 	"context"
 	"errors"
-	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -186,7 +185,6 @@ func (c *Conn) MoveTo(candidates []netip.AddrPort) {
 // dialNextNode requires the mutex.
 func (c *Conn) dialNextNode(candidates []netip.AddrPort) {
 	c.config.Remote.Candidates, c.path.candidateIndex, c.path.isMoving, c.path.dialAt = candidates, 0, true, time.Now()
-	c.session.ExpectAdvances(maps.Values(c.receivers))
 	c.wakeControlLoop()
 }
 

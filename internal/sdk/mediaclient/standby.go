@@ -3,7 +3,6 @@ package mediaclient
 import (
 	"bytes"
 	"context"
-	"maps"
 	"net"
 	"net/netip"
 	"time"
@@ -195,7 +194,6 @@ func (c *Conn) promoteStandby() {
 	c.standby, c.movedAt = nil, time.Now()
 	c.node = &s.node
 	c.config.Remote.Candidates, p.candidateIndex, p.dialAt = s.node.Candidates, s.candidateIndex, time.Time{}
-	c.session.ExpectAdvances(maps.Values(c.receivers))
 	c.adoptSocket(s.socket, s.closeSocket)
 	for _, inbound := range c.receivers {
 		if inbound.RepeatRequests(c.movedAt); inbound.IsRepairing() {
