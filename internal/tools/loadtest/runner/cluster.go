@@ -32,6 +32,9 @@ func startCluster(ctx context.Context, s *scenario.Scenario, options *Options, d
 	if capacity := s.Cluster.NodeCapacity; capacity != 0 {
 		config.NodeArguments = []string{"--capacity", strconv.Itoa(capacity)}
 	}
+	if s.Cluster.MovesTransports {
+		config.NodeArguments = append(config.NodeArguments, "--moving-transport")
+	}
 	config.NodeArguments = append(config.NodeArguments, options.NodeArguments...)
 	if delay := s.Cluster.FsyncDelay; delay.Duration > 0 {
 		config.MemberWrapper = buildFsyncWrapper(delay)

@@ -113,6 +113,7 @@ func (c *Cluster) parse(v value) {
 		optional("node_cores", func(v value) { c.NodeCoreCount = v.parseInteger(1, maxNodeCores) }),
 		optional("node_capacity", func(v value) { c.NodeCapacity = v.parseInteger(1, math.MaxInt32) }),
 		optional("fsync_delay", c.FsyncDelay.parse),
+		optional("moving_transport", func(v value) { c.MovesTransports = v.parseBool() }),
 	)
 }
 

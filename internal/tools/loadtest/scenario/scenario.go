@@ -46,6 +46,8 @@ type Cluster struct {
 	// NodeCoreCount and NodeCapacity are each node's GOMAXPROCS and --capacity, or 0 for the default.
 	NodeCoreCount, NodeCapacity int
 	FsyncDelay                  FsyncDelay
+	// MovesTransports gives each node --moving-transport.
+	MovesTransports bool
 }
 
 // FsyncDelay slows the store's disks. The zero value adds nothing.
