@@ -72,6 +72,10 @@ func assertHandover(t *testing.T, run *completedRun) {
 	assert.Positive(t, run.Handovers, "handovers")
 }
 
+func assertTransportsMoved(t *testing.T, run *completedRun) {
+	assert.Positive(t, run.MovedTransports, "moved transports")
+}
+
 func assertStaleWritesRefused(t *testing.T, run *completedRun) {
 	assert.Positive(t, run.StaleWritesRefused, "stale writes refused")
 }
