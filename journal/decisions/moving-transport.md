@@ -43,3 +43,27 @@ It runs the real replicas and clients with a model of the mirror that offers mor
 
 Real processes found one more, in 9 of 10 runs. An owner died 500 ms after it had taken its transports back from a dead standby. No receiver report had confirmed that, so the next grant had no streams, and each needed an offer and a keyframe.
 A transport now counts as negotiating until its sending streams are confirmed.
+
+The fault scenarios, run with the flag on, found two more. A standby that had inherited a camera before its first confirmed packet forwarded the first keyframe again, under new numbers.
+And the Go SDK reported a moved transport's next offer before the move, which check 16 refused.
+
+## Repair under loss
+
+A keyframe restores a video by itself. A continued video plays again only once every packet of the outage has arrived, so each loss on either link costs a round trip.
+These are single runs on 5 shared cores, with 88 to 98 clients on the field load's links, two thirds of them on the poorest class from the second row on. They rank the options, and no more.
+
+| Change | Restore after a crash, p99 | After a pause | Duplicates, crash; pause |
+| --- | --- | --- | --- |
+| Two links | 364–372 ms | 597 ms | |
+| Resend the outage once | 741–806 | 1,597, with 4 keyframes | |
+| Push a lossy subscriber's last round trip unasked, and send the outage twice on paths of 50 ms or more | 566 | 1,201 | 28,600; 35,300 |
+| **Fetch that round trip from the publisher, and forward only what a subscriber requests** | 544 | | 15,100; 14,400 |
+| **The same, with a silence of 120 ms instead of 260** | | 446 | |
+
+The slowest subscribers had lost a packet just before the fault. The standby's cache lacked it, so their request travelled to the publisher and back. That is what the fetch removes.
+Pushing was the first guess, and doubled the burst for no gain. A lost advance packet wasted a stream's whole burst, so the first flight of advances is sent twice as well.
+
+## A shorter silence
+
+A wrong suspicion now costs no keyframe and no packet, but still a claim and a new second transport per client. So a silence of 120 ms only counts within the move budget, and only for a room that can move now and has no client without a second link.
+It does not count while another partner is late or any node is stalling. A lost zone therefore still takes 260 ms.
