@@ -53,8 +53,10 @@ type checkedRun struct {
 	firstSeconds       counts
 	affectedCount      int
 	largestInheritance float64
-	claimCounts        map[store.ClaimReason]int
-	tables             string
+	// imbalance is the highest from the second second on, when the takeovers have ended.
+	imbalance   float64
+	claimCounts map[store.ClaimReason]int
+	tables      string
 }
 
 // checkedRuns lets several tests share a run. The tests are not parallel, because each run uses all cores.
@@ -70,7 +72,7 @@ func getRun(t *testing.T, config config, faultName string, duration time.Duratio
 		var tables strings.Builder
 		const afterSeconds = recoverySeconds + baselineSeconds
 		r := runAndDescribe(&tables, config, f, afterSeconds)
-		checkedRuns[key] = &checkedRun{r.listChecks(), sumSeconds(r.seconds[:afterSeconds]).counts, r.affectedClientCount, getLargestInheritance(r), countClaims(sumSeconds(r.seconds).claims), tables.String()}
+		checkedRuns[key] = &checkedRun{r.listChecks(), sumSeconds(r.seconds[:afterSeconds]).counts, r.affectedClientCount, getLargestInheritance(r), sumSeconds(r.seconds[1:]).imbalance, countClaims(sumSeconds(r.seconds).claims), tables.String()}
 	}
 	return checkedRuns[key]
 }
@@ -108,6 +110,15 @@ func TestRoomsOfAFailedNodeOrZoneSpreadEvenly(t *testing.T) {
 	for faultName, maxShare := range map[string]float64{"crash": 0.15, "zone-loss": 0.75} {
 		assert.LessOrEqual(t, getRun(t, config, faultName, 0).largestInheritance, maxShare, faultName)
 	}
+}
+
+func TestLoadOfALostZoneSpreadsEvenly(t *testing.T) {
+	config := getTestConfig()
+	if !*isFull {
+		config.nodeCount, config.roomScale = smallNodeCount, 1
+	}
+	run := getRun(t, config, "busy-zone-loss", 0)
+	assert.Less(t, run.imbalance, 1.15, run.tables)
 }
 
 func TestRoomsReturnToARecoveredZoneAndFewOthersMove(t *testing.T) {

@@ -29,6 +29,7 @@ var columns = []struct {
 	{"hedged", 0, divideCount(hedgedRooms, 1)},
 	{"stalling", 0, func(s *second) float64 { return float64(s.stallingCount) }},
 	{"overloaded", 0, divideCount(overloadedSamples, float64(time.Second/capacity.SampleInterval))},
+	{"imbalance", 2, func(s *second) float64 { return s.imbalance }},
 	{"dials", 0, divideCount(clientDials, 1)},
 	{"connections", 0, divideCount(clientConnections, 1)},
 	{"peer_dials", 0, divideCount(peerDials, 1)},

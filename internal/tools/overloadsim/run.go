@@ -36,6 +36,8 @@ type second struct {
 	// recordByteCount is the size of all node records at its end.
 	recordByteCount int
 	stallingCount   int
+	// imbalance is the highest load of a running node at its end, as a multiple of their mean.
+	imbalance float64
 }
 
 // runFault warms a new cluster up, injects f, and runs until afterSeconds after its end. It passes each second from
@@ -80,7 +82,7 @@ func (f fault) getSeconds() int {
 
 // takeSecond returns what has happened since the last call.
 func (w *world) takeSecond() second {
-	s := second{counts: w.takeCounts(), claims: w.store.claims}
+	s := second{counts: w.takeCounts(), claims: w.store.claims, imbalance: w.computeImbalance()}
 	w.store.claims = nil
 	for _, record := range w.store.records.ListRecords().Nodes {
 		if s.recordByteCount += countJSONBytes(record); record.Stalling {
@@ -90,10 +92,21 @@ func (w *world) takeSecond() second {
 	return s
 }
 
+func (w *world) computeImbalance() float64 {
+	var highest, total, count int64
+	for _, n := range w.nodes {
+		if load := n.agent.machine.Status().Load; n.state == nodeRunning {
+			highest, total, count = max(highest, load), total+load, count+1
+		}
+	}
+	return float64(highest*count) / float64(max(total, 1))
+}
+
 // sumSeconds returns the total of seconds, with the largest of their sizes.
 func sumSeconds(seconds []second) (sum second) {
 	for _, s := range seconds {
 		sum.add(&s.counts)
+		sum.imbalance = max(sum.imbalance, s.imbalance)
 		sum.claims = append(sum.claims, s.claims...)
 		sum.recordByteCount, sum.stallingCount = max(sum.recordByteCount, s.recordByteCount), max(sum.stallingCount, s.stallingCount)
 	}
