@@ -34,7 +34,7 @@ func TestMuteOfAnOfflineStudentHoldsThroughACrashAndAReload(t *testing.T) {
 	reloaded := c.joinWithToken(student.token)
 	reloaded.waitForAudioFrom(tutor)
 	require.ErrorIs(t, reloaded.writeAudio(), client.ErrNotSending)
-	require.Regexp(t, `(?m)^student .* audio\(muted\) +- +-\ntutor .* audio +- +-$`, c.runCommand("room", "participants", roomName))
+	require.Regexp(t, `(?m)^student .* audio\(muted\) +- +- +main\ntutor .* audio +- +- +main$`, c.runCommand("room", "participants", roomName))
 	reloaded.setMuted(false)
 	tutor.waitForAudioFrom(reloaded)
 }
