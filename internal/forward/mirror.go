@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -41,6 +42,8 @@ type roomMirror struct {
 	// redirectCount tells the replies of an earlier standby apart.
 	redirectCount int
 	isCalling     bool
+	// failingSince is zero unless the last call had no reply. Its repetition needs no timer.
+	failingSince time.Time
 	// hasChanges makes the next routine message leave even if the room is idle. isUrgent makes it leave at once.
 	hasChanges, isUrgent bool
 	nextMessageAt        time.Time
@@ -100,7 +103,7 @@ func (m *roomMirror) redirect(next MirrorConfig) {
 	if token, found := m.sender.GetToken(); found {
 		m.formerStandbys = append(m.formerStandbys, &formerStandby{MirrorConfig: m.standby, token: token, replacedAt: m.router.now})
 	}
-	m.standby, m.redirectCount, m.isCalling, m.isUrgent = next, m.redirectCount+1, false, true
+	m.standby, m.redirectCount, m.isCalling, m.failingSince, m.isUrgent = next, m.redirectCount+1, false, time.Time{}, true
 	m.sender.Redirect(next.Epoch)
 	m.requestReleases()
 }
@@ -112,7 +115,7 @@ func (m *roomMirror) isSending() bool {
 
 // needsTimer is that of the router. m may be nil.
 func (m *roomMirror) needsTimer() bool {
-	return m != nil && (len(m.held) > 0 || m.hasChanges && len(m.peers) > 0 && m.isSending())
+	return m != nil && (len(m.held) > 0 || m.hasChanges && m.failingSince.IsZero() && len(m.peers) > 0 && m.isSending())
 }
 
 // finishBatch runs after the batch's output has left. A failure ends only the mirror.
@@ -134,9 +137,10 @@ func (m *roomMirror) sendMessage() {
 		return
 	}
 	m.counts.Messages, m.counts.MessageBytes = m.counts.Messages+1, m.counts.MessageBytes+uint64(len(message))
+	needsBatch := isUrgent || !m.failingSince.IsZero()
 	m.standby.Send(MirrorCall{Message: message, IsUrgent: isUrgent, Finish: func(reply []byte) {
 		// A routine reply waits for the room's next batch.
-		if r.room.queueTask(func() { m.finishCall(redirectCount, reply) }); isUrgent || reply == nil {
+		if r.room.queueTask(func() { m.finishCall(redirectCount, reply) }); needsBatch || reply == nil {
 			r.room.schedule()
 		}
 	}})
@@ -160,14 +164,15 @@ func (m *roomMirror) finishCall(redirectCount int, reply []byte) {
 	if redirectCount != m.redirectCount {
 		return
 	}
+	if m.isCalling = false; reply == nil {
+		m.failingSince, m.hasChanges, m.isUrgent = cmp.Or(m.failingSince, m.router.now), true, false
+		return
+	}
 	_, hadToken := m.sender.GetToken()
-	switch m.isCalling = false; {
-	case reply == nil:
-		m.hasChanges, m.isUrgent = true, false
-	case !m.sender.ReceiveReply(reply):
+	if m.failingSince = (time.Time{}); !m.sender.ReceiveReply(reply) {
 		m.redirect(m.standby)
 		m.isUrgent, m.hasChanges = false, true // A standby that refuses every message must not cause a loop.
-	default:
+	} else {
 		m.isUrgent = m.isUrgent || !hadToken || slices.ContainsFunc(m.held, (*downlink).isBlockedByPin)
 	}
 }

@@ -126,12 +126,16 @@ func TestReplacedStandbyCostsNothing(t *testing.T) {
 
 func TestSilentStandbyIsLeftBeforeTheNumbersEnd(t *testing.T) {
 	t.Parallel()
-	s := newMoveSimulation(t, 1, 0)
-	s.requireUninterrupted(func() {
-		s.crashReplica(s.standby)
-		s.runFor(60 * time.Second)
-	})
-	require.EqualValues(t, 2, s.getCounts().Reclaims)
+	for isHung, duration := range map[bool]time.Duration{false: 3 * time.Second, true: 60 * time.Second} {
+		s := newMoveSimulation(t, 1, 0)
+		s.requireUninterrupted(func() {
+			if s.crashReplica(s.standby); isHung {
+				s.active.router.mirror.standby.Send = func(MirrorCall) {}
+			}
+			s.runFor(duration)
+		})
+		require.EqualValues(t, 2, s.getCounts().Reclaims)
+	}
 }
 
 func TestWithoutTheStoreAStreamContinuesOnANewSSRC(t *testing.T) {

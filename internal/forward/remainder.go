@@ -181,12 +181,12 @@ func (m *peerMirror) buildRequest() table.GrantRequest {
 }
 
 // isStandbyLost reports whether the standby with token has neither released its grants nor taken the room over. The current
-// one is lost if a stream isShort of numbers.
+// one is lost if its calls have failed for releaseDelay, or a stream isShort of numbers.
 func (m *roomMirror) isStandbyLost(token indexgrant.Token, isShort bool) bool {
 	for _, former := range m.formerStandbys {
 		if former.token == token {
 			return !former.isActivated && !former.requestedAt.IsZero() && m.router.now.Sub(former.requestedAt) >= releaseTimeout
 		}
 	}
-	return isShort
+	return isShort || !m.failingSince.IsZero() && m.router.now.Sub(m.failingSince) >= releaseDelay
 }

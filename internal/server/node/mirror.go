@@ -29,7 +29,8 @@ type mirrorTarget struct {
 // sendFeed also directs the mirror of each fed room to its standby, if that accepts one.
 func (n *node) sendFeed(send cluster.SendFeed) cluster.FeedResult {
 	result := n.peers.SendFeed(n.ctx, send)
-	if !n.config.MovingTransport {
+	// The agent may repeat a feed that timed out. A new start of each mirror would add to the load that has delayed it.
+	if !n.config.MovingTransport || result.Outcome == cluster.ProbeSilent {
 		return result
 	}
 	isAccepted := result.Reply.AcceptsMirrors && len(result.Reply.Rooms) == len(send.Feed.Rooms) && peer.CanSendKeys(send.Target)
