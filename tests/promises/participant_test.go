@@ -74,7 +74,7 @@ func newParticipant(room *room, index int) *participant {
 		gatesByURL[url] = appendGate(&p.nodeGates)
 		appendGate(&p.mediaGates)
 	}
-	p.link = netem.NewLink(netem.Profile{RTT: p.getRTT()}, newGenerator(name+"/link").Rand, func(_, address string) *netem.Gate {
+	p.link = netem.NewLink(netem.Profile{RTT: p.getRTT(), Loss: p.getLossRate()}, newGenerator(name+"/link").Rand, func(_, address string) *netem.Gate {
 		if gate := gatesByURL["ws://"+address]; gate != nil {
 			return gate
 		}
@@ -90,6 +90,10 @@ func newParticipant(room *room, index int) *participant {
 // getRTT is above 0 for most participants, which makes offers cross.
 func (p *participant) getRTT() time.Duration {
 	return time.Duration(p.index%3) * 40 * time.Millisecond
+}
+
+func (p *participant) getLossRate() float64 {
+	return float64(p.index%2) * *lossRate
 }
 
 func (p *participant) signToken() {
@@ -118,7 +122,7 @@ func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
 	if needsNewToken {
 		p.signToken()
 	}
-	info := history.ClientInfo{Identity: p.identity, TokenID: p.tokenID, RTT: p.getRTT(), Observer: p.isObserver, Attributes: p.tokenAttributes}
+	info := history.ClientInfo{Identity: p.identity, TokenID: p.tokenID, RTT: p.getRTT(), Lossy: p.getLossRate() > 0, Observer: p.isObserver, Attributes: p.tokenAttributes}
 	r := &sessionRecorder{Client: run.recorder.AddClient(p.room.name, info), run: run, participant: p}
 	p.record = r
 	p.faults.setSession(r.Client)
@@ -224,6 +228,10 @@ func (p *participant) runWorkload(active, calls context.Context) {
 }
 
 func (p *participant) changeTracks(session *client.Session) {
+	if *usesSimulcast {
+		preference := protocol.VideoPreference{MaxHeight: drawElement(p.random, []uint16{0, 16})}
+		_ = session.SetVideoPreferences(protocol.Preferences{Default: preference}) // The session may have ended.
+	}
 	switch choice := p.random.IntN(10); {
 	case choice < 4:
 		p.lastCall = drawElement(p.random, p.sources).setMuted(session, choice == 0)

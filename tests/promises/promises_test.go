@@ -31,6 +31,8 @@ var (
 	hasFastCamera      = flag.Bool("fast-camera", false, "let each tutor send 1,000 video packets a second, which reaches the ends of index grants")
 	hedgesAudio        = flag.Bool("hedged-audio", false, "require that a single fault of an owner loses no audio")
 	previousBinaryPath = flag.String("previous-binary", "", "rsfu executable of the previous release, which the run upgrades, rolls back and upgrades again")
+	lossRate           = flag.Float64("loss", 0, "fraction of the packets that every second participant loses in each direction")
+	usesSimulcast      = flag.Bool("simulcast", false, "let each video have two layers, between which the subscribers keep switching")
 	binaryPath         = flag.String("binary", "", "rsfu executable (default: built from this checkout)")
 	outputDirectory    = flag.String("output-directory", "", "directory that keeps the logs and the history (default: a temporary one, which is kept after a failure)")
 	historyDirectory   = flag.String("history", "", "check the history in this directory instead of running a cluster")
