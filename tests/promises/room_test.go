@@ -68,9 +68,13 @@ func (r *room) moderateParticipants(active, calls context.Context) {
 	liftingKinds := map[history.CommandKind]history.CommandKind{history.Ban: history.Unban, history.WithdrawGrant: history.RestoreGrant}
 	var unlifted []history.Command
 	restrictIdentity := func(identity string) {
-		if *hasGroups && r.run.isFinalized.Load() && random.IntN(3) > 0 {
+		isFinalized, usableKinds := r.run.isFinalized.Load(), kinds
+		if !isFinalized {
+			usableKinds = kinds[:len(kinds)-1] // The previous release refuses restoredGrants.
+		}
+		if *hasGroups && isFinalized && random.IntN(3) > 0 {
 			r.assignGroups(calls, random)
-		} else if command := r.sendCommand(calls, random, drawElement(random, kinds), identity); liftingKinds[command.Kind] != "" {
+		} else if command := r.sendCommand(calls, random, drawElement(random, usableKinds), identity); liftingKinds[command.Kind] != "" {
 			unlifted = append(unlifted, command)
 		}
 	}

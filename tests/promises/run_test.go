@@ -71,7 +71,7 @@ func startRun(t *testing.T) *run {
 	r := &run{t: t, historyDirectory: filepath.Join(*outputDirectory, "history"), nodeLocks: make([]sync.RWMutex, *nodeCount)}
 	settings := history.Settings{
 		Scenario: "promises", Seed: int64(*seed), ResumeWindow: resumeWindow, StoreMemberCount: *memberCount, NodeCount: *nodeCount,
-		HasWebhooks: true, MayLoseVotes: true, HedgesAudio: *hedgesAudio,
+		HasWebhooks: true, MayLoseVotes: true, HedgesAudio: *hedgesAudio, StartsUnfinalized: *previousBinaryPath != "",
 	}
 	var err error
 	r.recorder, err = history.Create(r.historyDirectory, settings, &history.Marks{})

@@ -4,10 +4,13 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/protocol"
 )
+
+const muteSourcePrefix = " by "
 
 // webhookBody follows docs/webhooks.md.
 type webhookBody struct {
@@ -60,7 +63,10 @@ func (p *replay) compareWebhooks(entry *logEntry, expected []string) {
 		return
 	}
 	p.findings.countCase(checkWebhooks)
-	if actual := p.webhookSummaries[entry.Sequence]; !slices.Equal(actual, expected) {
+	isMatch := func(actual, expected string) bool {
+		return actual == expected || p.room.run.Settings.StartsUnfinalized && strings.HasPrefix(expected, actual+muteSourcePrefix)
+	}
+	if actual := p.webhookSummaries[entry.Sequence]; !slices.EqualFunc(actual, expected, isMatch) {
 		p.findings.reportViolation(checkWebhooks, entry.client, evidence{entry.seen}, "event %d has the webhooks %q, expected %q", entry.Sequence, actual, expected)
 	}
 }
@@ -73,7 +79,7 @@ func describeMuteSource(source string) string {
 	if source == "" {
 		return ""
 	}
-	return " by " + source
+	return muteSourcePrefix + source
 }
 
 var muteSourceByEventType = map[protocol.EventType]string{protocol.EventMuted: "user", protocol.EventModeratorMuted: "moderator"}

@@ -46,6 +46,8 @@ type Settings struct {
 	NodeCount int `json:"nodes,omitempty"`
 	// HasWebhooks tells that the history has every webhook of the events before the quiet period.
 	HasWebhooks bool `json:"has_webhooks,omitempty"`
+	// StartsUnfinalized tells that the run begins with the previous release, whose webhooks lack muted_by.
+	StartsUnfinalized bool `json:"starts_unfinalized,omitempty"`
 	// HedgesAudio tells that every node is known to forward copies of audio.
 	HedgesAudio bool `json:"hedges_audio,omitempty"`
 	// MayLoseVotes tells that the run combines faults of several nodes with a store outage, in which a node
