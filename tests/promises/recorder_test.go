@@ -2,6 +2,7 @@ package promises_test
 
 import (
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wovenleaf/rsfu/client"
@@ -14,6 +15,8 @@ type sessionRecorder struct {
 	*history.Client
 	run         *run
 	participant *participant
+	// keyframes has the first payload of each keyframe.
+	keyframes sync.Map
 	// session is nil until Join has returned it.
 	session atomic.Pointer[client.Session]
 }
@@ -55,6 +58,13 @@ func (r *sessionRecorder) recordState(state client.State) {
 	r.RecordState(history.State(state), reason)
 }
 
+// isOtherLayer reports whether the session has received this keyframe in the other layer, as it does when a node switches layers there.
+func (r *sessionRecorder) isOtherLayer(keyframe client.Packet, number uint64) bool {
+	payload := string(keyframe.RTP.Payload)
+	firstPayload, _ := r.keyframes.LoadOrStore(fmt.Sprint(keyframe.TrackID, number), payload)
+	return firstPayload != payload
+}
+
 func (r *sessionRecorder) recordPacket(received client.Packet) {
 	packet, err := parsePayload(received.TrackID, received.RTP.Payload)
 	if publisher := r.run.capture.getPublisher(received.TrackID); err == nil && publisher != received.Identity {
@@ -62,6 +72,9 @@ func (r *sessionRecorder) recordPacket(received client.Packet) {
 	}
 	if err != nil {
 		r.RecordCorruptPacket(received.TrackID, err)
+		return
+	}
+	if packet.Keyframe && r.isOtherLayer(received, packet.Number) {
 		return
 	}
 	packet.RTP = history.RTPPosition{SequenceNumber: received.RTP.SequenceNumber, Timestamp: received.RTP.Timestamp}

@@ -56,8 +56,8 @@ type streamAudit struct {
 	// highestNumber is an extended sequence number.
 	highestNumber int64
 	contents      map[int64]numberedContent
-	// numbers has the extended sequence number of each packet of the source.
-	numbers map[uint64]int64
+	// numbers has the extended sequence number of each payload.
+	numbers map[string]int64
 }
 
 type numberedContent struct {
@@ -153,7 +153,7 @@ func (a *transportAudit) checkDatagram(datagram receivedDatagram) {
 	ssrc := binary.BigEndian.Uint32(data[8:])
 	stream := a.streams[ssrc]
 	if stream == nil {
-		stream = &streamAudit{highestNumber: -1, contents: map[int64]numberedContent{}, numbers: map[uint64]int64{}}
+		stream = &streamAudit{highestNumber: -1, contents: map[int64]numberedContent{}, numbers: map[string]int64{}}
 		a.streams[ssrc] = stream
 	}
 	plaintext := a.decryptRTP(stream, ssrc, data)
@@ -233,10 +233,10 @@ func (a *transportAudit) checkPacket(stream *streamAudit, packet *rtp.Packet, da
 		a.reportViolation("one SSRC has two tracks", datagram, "SSRC %d: %s, then %s", packet.SSRC, stream.trackID, trackID)
 	}
 	stream.trackID = trackID
-	if first, found := stream.numbers[suffix.Number]; isOutdated {
+	if first, found := stream.numbers[content.payload]; isOutdated {
 		a.counts["packets with an outdated rollover counter"]++
 	} else if !found {
-		stream.numbers[suffix.Number] = number
+		stream.numbers[content.payload] = number
 	} else if first != number && !stream.isMergedCopy(first, content) {
 		a.reportViolation("one packet has two numbers", datagram, "packet %d of %s, sent at %v: %d, then %d", suffix.Number, trackID, suffix.Sent, first, number)
 	}
