@@ -74,6 +74,7 @@ The model had shown none of this, so it got links with dips, late and inexact sh
 | --- | --- | --- |
 | `noisy-links` | 17 `evacuation`, 5 `rebalance`, 2 `reclaim` | No claim |
 | `noisy-links-zone-pause`, which displaces 140 rooms | 32 `evacuation`, 125 `rebalance`, 5 `reclaim` | 2 `evacuation`, and 140 `return` within 5 s of the recovery |
+| The same at full size, which displaces 2,000 | 8 `evacuation`, 705 `rebalance`, and still moving 12 s after the recovery | 1,997 `return` within 6 s, and no other move. No node sheds from then on, and the highest load is 1.01 times the mean |
 
 ## Other findings of the peak
 
@@ -84,5 +85,6 @@ The model had shown none of this, so it got links with dips, late and inexact sh
 | Two sessions had not resumed at the end of run 4 | Both had been discarded in that way, 28 and 31 s earlier, by nodes whose links stayed full. Why their next attempts failed is not recorded | The same |
 | One violation of check 16 in run 1 | Not found. The client rolled back for a collision, and the checker had seen neither a crossing offer nor a reply. The history was not kept | None |
 | Two of four real pauses in run 5 hit overloaded owners, whose rooms wait 440 ms or more instead of 260 | That wait also spared one node of 178 rooms three times in run 4, and another in run 5 | None |
+| A lost zone's load spread unevenly in the first runs | In run 5, the busiest survivor had 1.26 times the mean load, and 1.19 times before the loss. In the model it has 1.12 times | A test of the model limits it |
 | Each step visited every held `hello` | 2,000 cost 1 to 4 ms per step. At the peak, 99.8% of the steps during the zone's loss took under 10 ms | Above 256, only twice per tick |
 | On 12 real nodes, the slowest restores after one fault were those of rooms whose standby was on a starved host | A standby changed only for a failure or a stall | One room a second leaves a standby that has been overloaded for 5 s, unless more partners are overloaded than have stayed free of it |
