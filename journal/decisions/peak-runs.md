@@ -148,3 +148,7 @@ No claim was a `reclaim`. The traces showed three defects:
 1. **The fix for woken nodes was wrong.** It cleared the report of a room without transports, but a stopped replica keeps its transports. A report now expires after 1 s on a node with spare time.
 2. **Copies of audio took 15,000 packets a second** of each survivor's link once the new standbys were linked, although a node that sheds does not hedge. It now refuses them.
 3. **A noisy owner's false alarms left no budget** for its failure: the audio gap was 548 ms at p50. A silence of 120 ms now has a reserve.
+
+## Short runs on 12 nodes: the moving transport in a lost zone
+
+**Question.** Do run 5's three fixes and the replacement of overloaded standbys work on real links? And is a lost zone better or worse with `--moving-transport`, which saves the keyframes, but resends the outage and adds checkpoints?
