@@ -152,3 +152,16 @@ No claim was a `reclaim`. The traces showed three defects:
 ## Short runs on 12 nodes: the moving transport in a lost zone
 
 **Question.** Do run 5's three fixes and the replacement of overloaded standbys work on real links? And is a lost zone better or worse with `--moving-transport`, which saves the keyframes, but resends the outage and adds checkpoints?
+
+One run each of 6c8d9f90, in this order, 29 core-hours. The hosts were noisier in the later two: 6 and 2 of the nodes' machines were starved, and 3 and 5 of the clients', against 2 and 1.
+
+| | Crash; pause, p99 | Zone p50; p99 | Zone's audio lost | Moves of untouched rooms | `reclaim` |
+| --- | --- | --- | --- | --- | --- |
+| Default settings | 0.43; 0.84 s | 0.47; 2.7 s | 1.4% | 0 | 0 |
+| `--moving-transport` | 2.4; 1.0 | 3.0; 26 | 21% | 347 | 698 |
+| Default settings, and `--fixed-bitrate` | 0.50; 1.6 | 0.61; 23 | 3.6% | 0 | 0 |
+
+With default settings, 334 of the zone's 402 rooms were back 10 s after its return, and nothing was paused from then on. The moving transport must stay off: a full link loses its resent packets and checkpoints, and each lost standby costs a claim.
+Cameras that ignore the limit leave the node only the pause, so the reduction is what restores a zone in seconds.
+
+The slow 1% of the first row were on one node, which shed for 1.5 s before its inherited cameras had followed the reduction. It now waits for that. Woken nodes still took the packets in their sockets for a backlog, for 4 s.

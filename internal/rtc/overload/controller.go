@@ -14,6 +14,9 @@ const (
 	reportLifetime     = 10 * time.Second
 	idleReportLifetime = time.Second
 	minIdleShare       = 0.5
+	// Updates that are minStallTime apart show a stall of the process. What has waited through it is no backlog for stallRecoveryTime.
+	minStallTime      = time.Second
+	stallRecoveryTime = 3 * time.Second
 	// coincidenceTime covers a window of feedback, an update and a room's next report.
 	coincidenceTime = minLossWindow + 2*UpdateInterval
 	// packetOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
@@ -60,7 +63,9 @@ type Controller struct {
 	repairs                 repairGovernor
 	sample                  NodeSample
 	updatedAt, firstLimitAt time.Time
-	directive               Directive
+	// resumedAt is the end of the last stall.
+	resumedAt time.Time
+	directive Directive
 }
 
 // ReportRoom replaces the report of the room with roomID.
@@ -109,6 +114,9 @@ func (c *Controller) GetStatus() Status {
 // Update is due every UpdateInterval. A call that is late because the process has stalled is harmless.
 func (c *Controller) Update(now time.Time, sample NodeSample) {
 	previous, elapsed := c.sample, now.Sub(c.updatedAt)
+	if elapsed >= minStallTime && !c.updatedAt.IsZero() {
+		c.resumedAt = now
+	}
 	c.sample, c.updatedAt = sample, now
 	packetCount := float64(sample.SentPackets - previous.SentPackets)
 	sent := rate{packetCount, 8 * (float64(sample.SentBytes-previous.SentBytes) + packetOverheadBytes*packetCount)}.scale(1 / elapsed.Seconds())
@@ -157,6 +165,10 @@ func (c *Controller) collectDemands(now time.Time) (allocation Traffic) {
 	return allocation
 }
 
+func (c *Controller) isCausedByStall(backlog Backlog) bool {
+	return backlog.StartedAt.Sub(c.resumedAt) < min(backlog.Delay, stallRecoveryTime)
+}
+
 // measureLateness weights the rooms by their output, because small rooms run on time beside one that is too large.
 func (c *Controller) measureLateness() (sample cpuSample) {
 	var total, delaySum float64
@@ -164,7 +176,7 @@ func (c *Controller) measureLateness() (sample cpuSample) {
 		if total += report.PacketRate; report.IsLate {
 			sample.lateShare += report.PacketRate
 		}
-		if backlog := report.Backlog; backlog.StartedAt.After(c.cpu.reducedAt) {
+		if backlog := report.Backlog; backlog.StartedAt.After(c.cpu.reducedAt) && !c.isCausedByStall(backlog) {
 			sample.backlogShare += report.PacketRate
 			sample.serviceRatio += report.PacketRate * backlog.ServiceRatio
 			delaySum += report.PacketRate * float64(backlog.Delay)

@@ -10,6 +10,8 @@ const (
 	// long if the previous rise ended in evidence.
 	reductionHoldTime   = 2 * time.Second
 	restorationInterval = time.Second
+	// The cameras of inherited rooms are reduced takeoverDelay after their hedged audio ends, because they must be measured first.
+	takeoverDelay = 2 * cameraMeasureTime
 	// minTakeoverShare of the output is more hedged audio than one of many partners causes.
 	minTakeoverShare = 0.25
 )
@@ -37,6 +39,8 @@ const (
 	noPressure pressure = iota
 	mildPressure
 	heavyPressure
+	// takeoverPressure precedes the video of many new rooms.
+	takeoverPressure
 	// limitPressure is an active Limit. That ends only once there is spare capacity, so no wait follows it.
 	limitPressure
 )
@@ -45,7 +49,7 @@ const (
 // second, which is the time that a reduction needs.
 func predictTakeoverPressure(sentRate, hedgedRate float64) pressure {
 	if hedgedRate >= minPacketLimitedRate && hedgedRate >= minTakeoverShare*sentRate {
-		return heavyPressure
+		return takeoverPressure
 	}
 	return noPressure
 }
@@ -57,7 +61,7 @@ func (g *reductionGovernor) update(now time.Time, evidence pressure) {
 		}
 		return
 	}
-	g.isInsufficient = g.isInsufficient || g.isExhausted(now)
+	g.isInsufficient = g.isInsufficient || evidence != takeoverPressure && g.isExhausted(now)
 	step := g.step
 	switch {
 	case evidence >= heavyPressure:
@@ -67,6 +71,9 @@ func (g *reductionGovernor) update(now time.Time, evidence pressure) {
 	}
 	if step > g.step {
 		g.step, g.reducedAt = step, now
+	}
+	if evidence == takeoverPressure {
+		g.reducedAt = now.Add(takeoverDelay)
 	}
 	switch {
 	case evidence == limitPressure:

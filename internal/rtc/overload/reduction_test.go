@@ -122,3 +122,29 @@ func TestCopiesAreRefusedOnlyIfTheReductionIsInsufficient(t *testing.T) {
 		require.False(t, node.directive.RefusesCopies)
 	}
 }
+
+func TestPacketsThatWaitedThroughAStallAreNoBacklog(t *testing.T) {
+	for sinceStall, expectedCause := range map[time.Duration]Cause{200 * time.Millisecond: None, 4 * time.Second: CPU} {
+		var controller Controller
+		controller.Update(startTime, NodeSample{})
+		now := startTime.Add(15 * time.Second)
+		for range sinceStall / UpdateInterval {
+			controller.Update(now, NodeSample{})
+			now = now.Add(UpdateInterval)
+		}
+		traffic := Traffic{Video: 1e6}
+		controller.ReportRoom(now, 1, RoomReport{
+			Demand: Demand{traffic, 1, 0}, Allocation: traffic, PacketRate: 100, IsLate: true, Backlog: Backlog{StartedAt: now, Delay: 15 * time.Second},
+		})
+		controller.Update(now, NodeSample{})
+		require.Equal(t, expectedCause, controller.GetStatus().Cause, "%s after the stall", sinceStall)
+	}
+}
+
+func TestReductionCountsAsInsufficientOnlyOnceInheritedCamerasFollowIt(t *testing.T) {
+	var governor reductionGovernor
+	governor.update(startTime, takeoverPressure)
+	governor.update(startTime.Add(time.Second), heavyPressure)
+	require.False(t, governor.isExhausted(startTime.Add(time.Second)))
+	require.True(t, governor.isExhausted(startTime.Add(1500*time.Millisecond)))
+}
