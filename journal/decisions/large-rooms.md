@@ -77,9 +77,13 @@ each first unmute costs 80 offers and cannot be hedged until the standby's has a
 - **The Go SDK searched the roster for each of its tracks at each event.** That was 5% of the load generator's CPU time, and is now one pass.
 - **The browser SDK listed every hidden video in its preferences,** and sent them again for each new camera: about 400 MB for 250 cameras, by calculation. The most common preference is now the default.
 - **`oversized-room` stopped being oversized.** Its 99 microphones are a large room, so the scenario now gets the same packet rate from 49.
+  That alone was not enough: three cores forwarded those 470,000 packets a second without a pause in three runs. Its nodes now have one core.
+- **The first measure of an unmute reported 573 ms** for one seed in every run. That student had muted for less than the 500 ms that end a run of packets in the history, so the checker used an upper bound.
 
 ## What remains
 
+- An unmute that follows another offer within a round trip waits for its answer: 200 to 310 ms instead of 120 at an RTT of 60 ms. A message that names a spare stream outside an offer would remove that, for new SDKs only.
+- A drain waits up to 1 s for links that are negotiating, which in a busy lecture they can be throughout. One move took 1.8 s instead of 0.26, without loss.
 - Each commit that changes a track selects again for all clients, which takes 3 to 5 ms at 250, and 6% of a core while 25 join a second. An index of the unmuted tracks would remove most of it.
 - The first 51 clients keep about 50 sections, and so get half of the bytes of each round of offers. Rejecting idle sections would shrink those.
 - A client with a limited link can still be sent all 12 microphones, and sheds among them as in a class.

@@ -155,8 +155,10 @@ func (c *client) listSelectionsIn(period interval) (selections []protocol.Select
 func (c *client) listUnmuteTimes() (samples []time.Duration) {
 	for _, s := range c.streams {
 		for index, subscription := range s.subscriptions {
-			start, isFirstPart := subscription.start, index == 0 || s.subscriptions[index-1].start != subscription.start
-			if s.track.isVideo || !isFirstPart || start.client != s.track.publisher || start.requested == 0 || start.sequence == s.track.created.sequence {
+			// A run of packets continues across a short mute, so the history has no time for the first packet after it.
+			start := subscription.start
+			followsSilence := index == 0 || start.requested-s.subscriptions[index-1].end.seen > history.MaxPacketGap
+			if s.track.isVideo || !followsSilence || start.client != s.track.publisher || start.requested == 0 || start.sequence == s.track.created.sequence {
 				continue
 			}
 			waiting := interval{start.requested, s.findUsableMedia(subscription, recovery{})}

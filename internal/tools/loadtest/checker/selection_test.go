@@ -90,6 +90,10 @@ func TestUnmuteIsTimedUntilItsFirstPacket(t *testing.T) {
 	b.advance(2 * packetInterval)
 	b.bob.droppedTrackID = ""
 	b.advance(time.Second)
+	b.alice.makeChange(protocol.ActionMute, "microphone")
+	b.advance(packetInterval)
+	b.alice.makeChange(protocol.ActionUnmute, "microphone")
+	b.advance(time.Second)
 	samples := b.finishRun().Measurements.Unmute
 	require.Len(t, samples, 1)
 	require.InDelta(t, 3*packetInterval, samples[0], float64(packetInterval/2))
