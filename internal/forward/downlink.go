@@ -95,7 +95,7 @@ func (d *downlink) restartFromSource() {
 	if d.track.source == nil {
 		return
 	}
-	if d.track.source.isResendingVideo() {
+	if d.track.source.isResending {
 		d.Restart(math.MaxUint64)
 		return
 	}
@@ -127,7 +127,7 @@ func (d *downlink) forwardPacket(source rtpstream.Packet) {
 	wasWaiting := d.IsWaiting()
 	packet, ok := d.Rewrite(d.peer.router.now, source)
 	if !ok {
-		if d.IsWaiting() && !d.track.source.isResendingVideo() {
+		if d.IsWaiting() && !d.track.source.isResending {
 			d.requestStartKeyframe()
 		}
 		return

@@ -225,7 +225,7 @@ func (g *grantedStream) releaseHold() {
 		d.Rewind(d.peer.router.now, ended.timestamp)
 		g.skipNumbers(number, ended.firstIndex)
 	}
-	if d.IsWaiting() && ended.source.isResendingVideo() {
+	if d.IsWaiting() && ended.source.isResending {
 		d.restartFromSource()
 	} else if d.backfillPackets(ended.firstIndex, rtpstream.MaxOutageCount); d.IsWaiting() {
 		d.requestStartKeyframe()

@@ -200,6 +200,26 @@ func TestOutageIsNotResentUnlessItWasPermittedAndUnmuted(t *testing.T) {
 	}
 }
 
+func TestSubscriptionAfterATakeoverGetsNoAudioOfTheOutage(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180, 180)
+	s.commitEvent(func(entries []table.Transport) { entries[2].Downlinks = nil })
+	s.runFor(time.Second)
+	outageStart := s.publisher.audioCount
+	s.crashAndTakeOver(800 * time.Millisecond)
+	s.runFor(simulationStep)
+	outageEnd := s.publisher.audioCount
+	s.commitEvent(func(entries []table.Transport) {
+		entries[2].Downlinks = []table.Stream{{TrackID: microphone, SSRC: entries[2].FirstSSRC, PayloadType: 111, Extensions: entries[1].Downlinks[0].Extensions}}
+	})
+	s.runFor(time.Second)
+	for number := outageStart; number < outageEnd; number++ {
+		require.True(t, s.subscribers[0].audio[number])
+		require.False(t, s.subscribers[1].audio[number])
+	}
+	require.True(t, s.subscribers[1].audio[outageEnd+20])
+}
+
 func TestStandbyLeavesAPinThatTheOwnerHasSkipped(t *testing.T) {
 	t.Parallel()
 	s := newMoveSimulation(t, 1, 180)

@@ -49,10 +49,6 @@ func (u *uplink) startOutageRepair() {
 	}
 }
 
-// isResendingVideo reports whether a keyframe that arrives may be one that the previous replica has forwarded. No
-// downlink may start there, because its subscriber could get the same frames under two numbers.
-func (u *uplink) isResendingVideo() bool { return u.isResending && u.Stream().IsVideo() }
-
 func (r *router) repairOutages() {
 	r.outages = slices.DeleteFunc(r.outages, func(u *uplink) bool {
 		if r.engine.callGuarded(u.repairOutage) {
@@ -99,7 +95,7 @@ func (u *uplink) requestOutage() {
 
 func (u *uplink) finishResending() {
 	t := u.track
-	if u.isResending = false; t.source != u || !u.Stream().IsVideo() {
+	if u.isResending = false; t.source != u {
 		return
 	}
 	if t.simulcast != nil {

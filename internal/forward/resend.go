@@ -71,7 +71,7 @@ func (u *uplink) isOnlyForRepairs(index uint64) bool {
 
 // protectResentPacket makes d send packet twice if that belongs to an outage.
 func (d *downlink) protectResentPacket(packet *rtpstream.Packet) {
-	if d.track.source.isResendingVideo() && d.peer.session.RepeatsDatagrams {
+	if d.track.source.isResending && d.Stream().IsVideo() && d.peer.session.RepeatsDatagrams {
 		packet.ProtectOnLongPath(d.peer.session.RoundTripTime)
 	}
 }

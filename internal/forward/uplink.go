@@ -39,7 +39,8 @@ type uplink struct {
 	// mirrorSource is zero unless the transport may move. frameNumbers are those of the last packet that had any.
 	mirrorSource mirror.Source
 	frameNumbers codec.FrameNumbers
-	// outage is nil unless the uplink is inherited. isResending lasts until its packets have arrived.
+	// outage is nil unless the uplink is inherited. isResending lasts until its packets have arrived. No downlink starts
+	// meanwhile: those packets may precede its subscription, or have reached its subscriber under other numbers.
 	outage      *outage
 	isResending bool
 	openRepair  openRepair

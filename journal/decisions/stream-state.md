@@ -44,7 +44,7 @@ A downlink has no RTX, so it has one SSRC and one index. The Go SDK's and a brow
 | May a packet of an earlier mapping be retransmitted? | Yes, unless a pin covers its number | No. Every change of the frame rate would have ended the repairs before it |
 | A pinned mapping must change | The packets wait up to 60 ms for the standby, or 150 ms for video, and then skip the pin. Mutes, pauses and layer switches end the pin beforehand. A lower frame rate is postponed for up to 1 s instead | Holding those packets too. With a slow standby, an overloaded node would have caused a keyframe by each reduction |
 | Which uplinks are resent? | Those with a pinned downlink. The others accept nothing below their first original packet | All. A phone would resend layers that nobody receives |
-| Where does an unpinned video start? | At a keyframe that arrives after the resent packets, which costs it a round trip if the same layer has pinned subscribers | At any keyframe. The old owner may have forwarded a resent one under other numbers |
+| Where does an unpinned or new downlink start? | After the resent packets. That costs a video a round trip if its layer has pinned subscribers | At any keyframe or audio packet. The old owner may have forwarded a resent keyframe under other numbers, and resent audio may precede the subscription |
 | Its timestamps and picture ids | The downlink's last position, the source's last frame numbers, and a margin of 200 picture ids and 60 TL0 indexes | A position in every message: up to 58,000 records per node |
 | Mutes | Nothing is resent unless the checkpoint includes the room's last change of a mute, track, grant or subscription, and the standby's permit is older than the checkpoint. Such a change is mirrored at once | With the next routine message. By calculation, 8% of the field load's classes of 40 would then restart all streams |
 | Confirming an advance | Transport-wide feedback on an own packet ends the advance packets. A later receiver report ends the reservations. Both kinds of client do the same | The Go SDK's report had the SRTP index, which a browser's lacks |
@@ -99,5 +99,4 @@ The machine sent 300 to 400 more TCP segments a second, beside 373,000 media pac
 - A stream that has sent nothing since a takeover or a reclaim, such as a muted microphone, needs a new SSRC at the next takeover. That is one offer per client.
 - A change of one participant's mute just before a crash restarts all streams of the room. The rule could be per track.
 - The mirrored SRTCP windows are up to 1 s old, so a report of that second can be replayed once.
-- A subscription that starts during the outage's repair can get its audio, which is up to the outage's length older than the subscription.
 - Downlinks must not get RTX, unless its SSRC advances and is confirmed together with the stream that it repairs.
