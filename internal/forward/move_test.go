@@ -10,6 +10,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/overload"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
@@ -425,6 +426,38 @@ func TestTakeoverRightAfterAnEventContinuesTheStreams(t *testing.T) {
 		s.runFor(simulationStep)
 		s.crashAndTakeOver(60 * time.Millisecond)
 	})
+}
+
+// overloadReplica gives r the directive of a node that has begun to shed video. It lasts until the controller is reset.
+func (s *moveSimulation) overloadReplica(r *simulatedReplica) {
+	room := newOverloadedRoom(s.t, 10, 6)
+	for room.engine.Stats().VideoPauses == 0 {
+		room.runWithDelay(2*frameInterval, time.Second)
+	}
+	r.engine.overload.controller = room.engine.overload.controller
+}
+
+func TestOverloadedStandbyResendsOnlyAudio(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180)
+	s.overloadReplica(s.standby)
+	s.crashAndTakeOver(260 * time.Millisecond)
+	s.runFor(time.Second)
+	require.EqualValues(t, 1, s.getCounts().RestartedStreams)
+	require.Len(t, s.subscribers[0].audio, int(s.publisher.audioCount)-3)
+}
+
+func TestOverloadedOwnerPostponesItsReclaim(t *testing.T) {
+	t.Parallel()
+	s := newMoveSimulation(t, 1, 180)
+	s.overloadReplica(s.active)
+	s.crashReplica(s.standby)
+	s.addStandby()
+	s.runFor(10 * time.Second)
+	require.EqualValues(t, 1, s.epoch)
+	s.active.engine.overload.controller = overload.Controller{}
+	s.runFor(time.Second)
+	require.EqualValues(t, 2, s.getCounts().Reclaims)
 }
 
 func TestLargeStateIsMirroredInSeveralMessages(t *testing.T) {

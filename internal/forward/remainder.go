@@ -176,7 +176,8 @@ func (m *peerMirror) buildRequest() table.GrantRequest {
 		isShort = isShort || g.stream != nil && g.stream.IsGranted() && g.stream.CountRemainingNumbers() < minReclaimCount
 	}
 	grant, isOpen := m.GetOpenGrant()
-	request.NeedsClaim = isOpen && request.Ballot == 0 && grant.Epoch == m.peer.router.activation.Epoch && m.room.isStandbyLost(grant.Token, isShort)
+	// A reclaim stalls each stream until all of its advance packets have arrived, and only a stream that isShort needs one soon.
+	request.NeedsClaim = isOpen && request.Ballot == 0 && (isShort || !m.peer.router.isCapacityScarce()) && grant.Epoch == m.peer.router.activation.Epoch && m.room.isStandbyLost(grant.Token, isShort)
 	return request
 }
 

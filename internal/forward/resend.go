@@ -71,14 +71,15 @@ func (u *uplink) isOnlyForRepairs(index uint64) bool {
 
 // protectResentPacket makes d send packet twice if that belongs to an outage.
 func (d *downlink) protectResentPacket(packet *rtpstream.Packet) {
-	if d.track.source.isResending && d.Stream().IsVideo() && d.peer.session.RepeatsDatagrams {
+	if d.track.source.isResending && d.Stream().IsVideo() && d.peer.session.RepeatsDatagrams && d.peer.router.maySendTwice() {
 		packet.ProtectOnLongPath(d.peer.session.RoundTripTime)
 	}
 }
 
 // countAdvanceCopies returns how often g sends each packet of its current flight. The loss of one would cost an outage's whole burst.
 func (g *grantedStream) countAdvanceCopies() int {
-	if g.advance.flightCount == 1 && g.downlink.Stream().IsVideo() && g.peer.peer.session.RoundTripTime >= rtpstream.MinLongRoundTrip {
+	p := g.peer.peer
+	if g.advance.flightCount == 1 && g.downlink.Stream().IsVideo() && p.session.RoundTripTime >= rtpstream.MinLongRoundTrip && p.router.maySendTwice() {
 		return 2
 	}
 	return 1

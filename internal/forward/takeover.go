@@ -43,6 +43,7 @@ func (p *peer) needsInheritance(entry *table.Transport) bool {
 func (r *router) inheritTransport(t *takeover, p *peer, entry *table.Transport) *takeover {
 	if t == nil {
 		t = &takeover{Checkpoint: r.room.standbyMirror.takeCheckpoint(r.now), router: r, peers: map[uint64]*peer{}}
+		r.shedding.directive = r.engine.overload.getDirective()
 	}
 	if inheritance := t.Transports[entry.Inherits]; inheritance == nil || t.peers[entry.Inherits] != nil ||
 		inheritance.GetFirstSSRC() != entry.FirstSSRC || p.session.HasKeys() || p.handshake != nil || !t.adoptTransport(p, inheritance) {
@@ -138,7 +139,7 @@ func (t *takeover) continueUplink(u *uplink, state *mirror.InheritedUplink) {
 	}
 	u.meter.RestoreBitrate(now, state.Measurements.Bitrate)
 	u.track.discardReceivedPackets()
-	if nextIndex > 0 && !state.Muted && t.mayResend() {
+	if nextIndex > 0 && !state.Muted && t.mayResend() && (!u.Stream().IsVideo() || !isOverloaded(&t.router.shedding.directive)) {
 		u.track.firstIndex, u.outage = state.FirstIndex, &outage{
 			firstIndex: nextIndex, pushedIndex: pushedIndex, startedAt: t.ReceivedAt, inheritedAt: now, bitrate: state.Measurements.Bitrate,
 		}

@@ -93,6 +93,19 @@ In 1 of 600 schedules, a timestamp still went back at a keyframe, after two quic
 The whole feature then took 10.1% more CPU time than two links alone: 70.9 to 71.9 CPU-seconds against 63.1 to 66.1. Two thirds of that was on the standbys, which also answer each client's checks.
 The machine sent 300 to 400 more TCP segments a second, beside 373,000 media packets, in the two runs whose window held no audit. [docs/performance.md](../../docs/performance.md#the-moving-transports-cost) has the current figures.
 
+## On a node without spare capacity
+
+In one run on 12 machines with packet-limited links, a lost zone restored at a p99 of 26 s, against 2.7 s on two links. The hosts were noisier in that run, and the node that we examined had half the spare CPU time before the fault.
+Its output doubled within 600 ms, and its subscribers then reported 54% loss. The cluster made 570 reclaims. Under such loss a reclaim stalls a healthy stream for several flights, because all six advance packets must arrive in turn.
+
+| While the node | It |
+| --- | --- |
+| Rations its repairs, or is overloaded | Sends neither the outage nor the advance packets twice |
+| Sheds media, or loses packets on its own link | Resends no video. Each camera sends a keyframe, as on two links |
+| Does any of these, or reduces its cameras | Postpones a reclaim until a stream has fewer than 6,000 numbers left. The room uses its second links meanwhile |
+
+What these gain on real links has not been measured separately.
+
 ## What remains
 
 - A stream joins the next grant only after a receiver report, which a browser sends for audio every 5 s. A second fault before that uses the second links. Checkpoints could carry the reservations instead.
