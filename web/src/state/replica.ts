@@ -72,7 +72,7 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
   }
 }
 
-/** Negotiates on every link, and closes those that are dead or unused. */
+/** Negotiates on every link, and closes those that are dead or unused. A `move` can follow the next owner's welcome. */
 export function advanceLinks(client: Client): void {
   for (const link of client.links.values()) {
     if (link.connection && hasTimedOut(client, link.connection)) closeConnection(client, link);
@@ -80,7 +80,7 @@ export function advanceLinks(client: Client): void {
       closeLinkWithoutTransport(client, link);
     } else if (link === client.ownerLink || link === client.activeLink || link.node.url === getExpectedStandbyUrl(client)) {
       link.usedAt = client.uptime;
-    } else if (!link.connection || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
+    } else if ((!link.connection && !link.movesTransports) || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
       closeLink(client, link);
     }
     if (isOpen(link)) sendPreferencesIfDue(client, link);

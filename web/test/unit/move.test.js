@@ -17,6 +17,7 @@ function buildWelcome(url, transportId) {
     sequence: 1,
     participants,
     capabilities: ["moving_transport"],
+    fallback_urls: ["ws://standby"],
   };
 }
 
@@ -117,4 +118,19 @@ test("only one of the two replicas of a grant gets the client's vote, also acros
     [isGranted(STANDBY, 3), isGranted(OWNER, 4), isGranted(STANDBY, 5), isGranted(STANDBY, 2)],
     [false, false, true, false],
   );
+});
+
+test("a crashed owner's transport is kept for a move that follows the welcome of a resume", () => {
+  const [client] = createLinkedClient();
+  stepClient(
+    client,
+    client.now + 10,
+    [OWNER, STANDBY].map((generation) => ({ type: "closed", generation })),
+  );
+  for (let stepCount = 0; stepCount < 8; stepCount++) stepClient(client, client.now + 50, []);
+  const { generation } = client.attempts.find(({ url }) => url === "ws://standby");
+  stepClient(client, client.now, [{ type: "opened", generation }]);
+  receiveMessage(client, generation, { epoch: 11, welcome: buildWelcome("ws://standby", STANDBY) });
+  stepClient(client, client.now, []);
+  assert.deepEqual(listSent(receiveMessage(client, generation, { epoch: 11, move: MOVE }), "moved"), [[generation, MOVE]]);
 });

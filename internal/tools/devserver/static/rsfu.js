@@ -2834,7 +2834,7 @@ function advanceLinks(client) {
       closeLinkWithoutTransport(client, link);
     } else if (link === client.ownerLink || link === client.activeLink || link.node.url === getExpectedStandbyUrl(client)) {
       link.usedAt = client.uptime;
-    } else if (!link.connection || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
+    } else if (!link.connection && !link.movesTransports || client.uptime - link.usedAt >= UNUSED_LINK_TIMEOUT_MS) {
       closeLink(client, link);
     }
     if (isOpen(link)) sendPreferencesIfDue(client, link);
