@@ -1,57 +1,16 @@
 /* global application */
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { randomUUID } from "node:crypto";
-import { once } from "node:events";
-import { mkdtemp, rm, writeFile } from "node:fs/promises";
-import { createServer } from "node:net";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
 import { test } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 
 import { IS_FIREFOX } from "../support/browser.js";
-import { MEDIA_IP } from "../support/cluster.js";
+import { startCoturn } from "../support/coturn.js";
 import { measureGaps } from "../support/faults.js";
 import { Fixture } from "../support/fixture.js";
 
 const OUTAGE_MS = 5000;
 /** Firefox reports the broken path only when its consent expires, after 30 s. */
 const FIREFOX_TIMEOUT_MS = 60_000;
-
-async function findFreePort() {
-  const server = createServer().listen(0, MEDIA_IP);
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return port;
-}
-
-/** Starts coturn on `MEDIA_IP`, and returns the flags with which a node names it, and a function that stops it for a time. */
-async function startCoturn(context, protocol) {
-  const directory = await mkdtemp(join(tmpdir(), "rsfu-coturn-"));
-  const [port, secret, secretPath] = [await findFreePort(), randomUUID(), join(directory, "secret")];
-  await writeFile(secretPath, secret, { mode: 0o600 });
-  const commandArguments = [
-    ["-n", "--no-cli", "--no-tls", "--no-dtls", "--log-file=stdout", `--pidfile=${directory}/pid`, `--db=${directory}/users`],
-    [`--listening-ip=${MEDIA_IP}`, `--listening-port=${port}`, `--relay-ip=${MEDIA_IP}`, "--allow-loopback-peers"],
-    ["--realm=rsfu.test", "--use-auth-secret", `--static-auth-secret=${secret}`],
-  ].flat();
-  let coturn;
-  const startProcess = () => once((coturn = spawn("turnserver", commandArguments, { stdio: "ignore" })), "spawn");
-  context.after(() => coturn.kill("SIGKILL"));
-  context.after(() => rm(directory, { recursive: true }));
-  await startProcess();
-  return {
-    nodeFlags: [`--turn-urls=turn:${MEDIA_IP}:${port}?transport=${protocol}`, `--turn-secret-file=${secretPath}`],
-    async stopFor(durationMs) {
-      coturn.kill("SIGKILL");
-      await sleep(durationMs);
-      await startProcess();
-    },
-  };
-}
 
 for (const protocol of ["tcp", "udp"]) {
   test(`media flows through coturn over ${protocol}, and again after coturn was stopped for 5 s`, async (context) => {

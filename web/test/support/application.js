@@ -144,17 +144,12 @@ export class Application {
     return this.connections.filter((connection) => connection.getSenders().some(isSending));
   }
 
-  /**
-   * Sets `standbyName` to the last node that sent a welcome without an epoch, `ownerOffer` to an owner's last offer, and
-   * `continuation` to what that standby's last heartbeat offers.
-   */
+  /** Sets `standbyName` to the last node that sent a welcome without an epoch, and `ownerOffer` to an owner's last offer. */
   #recordSignaling() {
-    let standbySocket;
-    const handleMessage = ({ data, target }) => {
-      const { epoch, welcome, negotiation, heartbeat } = JSON.parse(data);
+    const handleMessage = ({ data }) => {
+      const { epoch, welcome, negotiation } = JSON.parse(data);
       if (negotiation?.offer && epoch) this.ownerOffer = negotiation.offer;
-      if (welcome && !epoch) [this.standbyName, standbySocket] = [welcome.node.name, target];
-      if (target === standbySocket && (welcome || heartbeat)) this.continuation = heartbeat?.continues;
+      if (welcome && !epoch) this.standbyName = welcome.node.name;
     };
     globalThis.WebSocket = class extends WebSocket {
       constructor(...parameters) {
@@ -185,25 +180,20 @@ export class Application {
     return screen ? this.session.unpublish(screen) : this.session.publish(this.localTracks.screen);
   }
 
-  /** Returns the counters of the connection that sends, and the port of the node to which it sends. */
+  /** Describes the connection that sends. `nodePort` is that of its selected pair. */
   async describeTransport() {
-    const report = await (this.listSendingConnections()[0] ?? this.connections[0]).getStats();
+    const report = await this.listSendingConnections()[0].getStats();
     const entries = [...report.values()];
-    const sumField = (type, kind, field) =>
-      entries.reduce((sum, entry) => sum + (entry.type === type && entry.kind === kind ? (entry[field] ?? 0) : 0), 0);
-    // Firefox marks the pair instead of naming it in the transport.
-    const pairId = entries.find(({ type }) => type === "transport")?.selectedCandidatePairId;
-    const pair = entries.find(({ id, selected }) => selected || id === pairId);
+    const sumVideoField = (type, field) =>
+      entries.reduce((sum, entry) => sum + (entry.type === type && entry.kind === "video" ? (entry[field] ?? 0) : 0), 0);
+    const { selectedCandidatePairId, iceRole } = entries.find(({ type }) => type === "transport") ?? {};
+    const pair = entries.find(({ id, selected }) => selected || id === selectedCandidatePairId);
     return {
+      iceRole,
       nodePort: report.get(pair?.remoteCandidateId)?.port,
-      role: entries.find(({ type }) => type === "transport")?.iceRole,
-      pairChangeCount: entries.find(({ type }) => type === "transport")?.selectedCandidatePairChanges,
-      localPort: report.get(pair?.localCandidateId)?.port,
-      keyframeRequestCount: sumField("outbound-rtp", "video", "pliCount"),
-      keyframeCount: sumField("inbound-rtp", "video", "keyFramesDecoded"),
-      encoded: sumField("outbound-rtp", "video", "framesEncoded"),
-      decodedFrameCount: sumField("inbound-rtp", "video", "framesDecoded"),
-      lostAudioCount: sumField("inbound-rtp", "audio", "packetsLost"),
+      keyframeRequestCount: sumVideoField("outbound-rtp", "pliCount"),
+      decodedKeyframeCount: sumVideoField("inbound-rtp", "keyFramesDecoded"),
+      decodedFrameCount: sumVideoField("inbound-rtp", "framesDecoded"),
     };
   }
 

@@ -13,6 +13,8 @@ export const RSFU_BINARY = join(import.meta.dirname, "../../../bin/rsfu");
 /** Firefox sends no media to a loopback address. */
 export const MEDIA_IP = process.env.RSFU_TEST_MEDIA_IP ?? "127.0.0.1";
 
+const METRICS_TIMEOUT_MS = 1000;
+
 const runCommand = promisify(execFile);
 
 /** An `rsfu dev` process, controlled through the API of its classroom. */
@@ -68,6 +70,18 @@ export class DevCluster {
     assert.ok(pid > 0, `pgrep printed "${stdout}", expected one process id`);
     process.kill(pid, "SIGSTOP");
     return () => process.kill(pid, "SIGCONT");
+  }
+
+  /** Returns the name of each node that answers, and its metrics without labels. */
+  async readNodeMetrics() {
+    const { stdout } = await runCommand("pgrep", [`--parent=${this.child.pid}`, "--list-full", "--full", "^\\S+ server "]);
+    const readNode = async ([, name, address]) => {
+      const response = await fetch(`http://${address}/metrics`, { signal: AbortSignal.timeout(METRICS_TIMEOUT_MS) });
+      const samples = [...(await response.text()).matchAll(/^(\w+) (.*)/gm)];
+      return { name, ...Object.fromEntries(samples.map(([, metric, value]) => [metric, Number(value)])) };
+    };
+    const results = await Promise.allSettled([...stdout.matchAll(/--name (\S+).* --admin-listen (\S+)/g)].map(readNode));
+    return results.flatMap(({ value }) => value ?? []);
   }
 
   /** Runs `rsfu room` with `commandArguments`. */

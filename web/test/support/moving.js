@@ -3,24 +3,23 @@
 import { waitForPairPlayback } from "./fixture.js";
 import { waitUntil } from "./wait.js";
 
-/** Exceeds the age of the newest checkpoint and of the negotiation that a standby has, also on a busy machine. */
+/** A browser may restart ICE shortly after it has got a standby, which interrupts the coverage. */
 const STABLE_POLL_COUNT = 10;
+/** A standby has a second and a passive transport for each client. It counts a room as movable before all have linked to it. */
+const PAIR_TRANSPORT_COUNT = 4;
 
 export function describeTransport({ page }) {
   return page.evaluate(() => application.describeTransport());
 }
 
-/** Waits until a standby other than `previousName` has had a path to each participant for a while. Returns its name and port. */
-export async function waitForCoverage(participants, previousName) {
+/** Waits until a standby has been able to continue the transports of the cluster's only pair for a while, and returns its name. */
+export function waitForCoverage({ cluster }) {
   let stableCount = 0;
   return waitUntil("a standby can continue every transport", async () => {
-    const readReport = ({ page }) => page.evaluate(() => ({ name: application.standbyName, ...application.continuation }));
-    const reports = await Promise.all(participants.map(readReport));
-    const [{ name, candidates }] = reports;
-    stableCount = reports.every((report) => report.checked && report.name === name && name !== previousName)
-      ? stableCount + 1
-      : 0;
-    return stableCount >= STABLE_POLL_COUNT && { name, port: Number(candidates[0].split(":").at(-1)) };
+    const nodes = await cluster.readNodeMetrics();
+    const standby = nodes.find((node) => node.rsfu_movable_rooms === 1 && node.rsfu_media_transports === PAIR_TRANSPORT_COUNT);
+    stableCount = standby ? stableCount + 1 : 0;
+    return stableCount >= STABLE_POLL_COUNT && standby.name;
   });
 }
 
