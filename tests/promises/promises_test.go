@@ -47,7 +47,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 		run := startRun(t)
 		directory = run.recordHistory()
 		if *auditsWire {
-			auditWire(t, run.capture)
+			assertValidWire(t, run.capture)
 		}
 	}
 	result, err := checker.Check(directory)

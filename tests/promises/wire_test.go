@@ -32,6 +32,8 @@ type wireAudit struct {
 	capture *capture
 	// counts has the cases by name, and violationCounts the violations by rule.
 	counts, violationCounts map[string]int
+	// reports describes the first maxReportCount violations of each rule.
+	reports []string
 }
 
 // transportAudit has everything that was sent under one key.
@@ -76,7 +78,19 @@ func (d receivedDatagram) String() string {
 	return fmt.Sprintf("%s/%s at %v from %s", d.socket.receiver.room.name, d.socket.receiver.identity, d.arrival, d.socket.address)
 }
 
-func auditWire(t *testing.T, c *capture) {
+func assertValidWire(t *testing.T, c *capture) {
+	audit := auditWire(t, c)
+	for _, name := range slices.Sorted(maps.Keys(audit.counts)) {
+		t.Logf("wire: %8d %s", audit.counts[name], name)
+	}
+	for _, report := range audit.reports {
+		t.Error(report)
+	}
+	assert.Empty(t, audit.violationCounts, "violations on the wire")
+	assert.NotZero(t, audit.counts["media packets"], "no packet was decrypted: -wire needs --moving-transport in -node-flags")
+}
+
+func auditWire(t *testing.T, c *capture) *wireAudit {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	audit := &wireAudit{t: t, capture: c, counts: map[string]int{}, violationCounts: map[string]int{}}
@@ -106,16 +120,12 @@ func auditWire(t *testing.T, c *capture) {
 	for _, socket := range sockets {
 		audit.counts["datagrams without a key"] += len(socket.datagrams)
 	}
-	for _, name := range slices.Sorted(maps.Keys(audit.counts)) {
-		t.Logf("wire: %8d %s", audit.counts[name], name)
-	}
-	assert.Empty(t, audit.violationCounts, "violations on the wire")
-	assert.NotZero(t, audit.counts["media packets"], "no packet was decrypted: -wire needs --moving-transport in -node-flags")
+	return audit
 }
 
 func (a *wireAudit) reportViolation(rule string, datagram receivedDatagram, format string, arguments ...any) {
 	if a.violationCounts[rule]++; a.violationCounts[rule] <= maxReportCount {
-		a.t.Errorf("%s: %v: %s", rule, datagram, fmt.Sprintf(format, arguments...))
+		a.reports = append(a.reports, fmt.Sprintf("%s: %v: %s", rule, datagram, fmt.Sprintf(format, arguments...)))
 	}
 }
 
