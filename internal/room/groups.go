@@ -22,7 +22,7 @@ func (s State) GetGroups(now time.Time) protocol.Groups {
 }
 
 // assignGroups decides a command for which ModerationAction.ChangesGroups holds. It returns the number of sessions whose
-// group changes. A command that changes nothing has no event.
+// group changes. A command that changes nothing has an event only in an empty room with groups, whose expiry that postpones.
 func (b *BatchBuilder) assignGroups(command Moderation) (sessionCount uint64, _ *protocol.Error) {
 	targets := command.Groups.IndexByIdentity()
 	if command.Action == ModerationReplaceGroups {
@@ -31,7 +31,7 @@ func (b *BatchBuilder) assignGroups(command Moderation) (sessionCount uint64, _ 
 		}
 	}
 	changes, err := b.State.listGroupChanges(targets)
-	if err != nil || len(changes) == 0 {
+	if err != nil || len(changes) == 0 && (!b.State.IsEmpty() || len(b.State.Room.Groups) == 0) {
 		return 0, err
 	}
 	b.appendGroupChanges(protocol.Event{GroupChanges: changes})

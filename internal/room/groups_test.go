@@ -168,6 +168,20 @@ func TestGroupsEndWithAClosingOrAnHourAfterTheLastLeave(t *testing.T) {
 	require.True(t, prepared.State.IsExpired(expiry))
 }
 
+func TestUnchangedAssignmentOfAnEmptyRoomLastsAnHourToo(t *testing.T) {
+	for _, action := range []ModerationAction{ModerationReplaceGroups, ModerationUpdateGroups} {
+		first, members := newFinalizedRoom(), protocol.GroupMembers{"red": {"ada"}}
+		assignGroups(first, action, members)
+		second := first.State.BeginBatch(8, first.Batch.Time.Add(messages.EmptyRoomRetention-time.Minute))
+		takeWebhooks(second)
+		require.Nil(t, assignGroups(second, action, members).Error)
+		require.Empty(t, takeWebhooks(second))
+		expiry := second.Batch.Time.Add(messages.EmptyRoomRetention)
+		require.Equal(t, protocol.Groups{"ada": "red"}, second.State.GetGroups(expiry.Add(-time.Second)))
+		require.Nil(t, second.State.GetGroups(expiry))
+	}
+}
+
 func TestGroupsNeedTheFinalization(t *testing.T) {
 	builder := State{}.BeginBatch(7, startTime)
 	joinGroupMember(builder, "tutor", "tutor", protocol.AllGroups)
