@@ -51,7 +51,11 @@ func (a *Agent) recordLateness(input NodeLate) {
 // moveRoomsEarly activates those of the standbys names whose move costs no keyframe and no packet. Their owner may only be
 // late, so that needs the budget, and a cluster in which no node stalls.
 func (a *Agent) moveRoomsEarly(names []string) {
-	if a.directory.stallingCount > 0 || a.stalls.hasRecentStall(a.now) || !a.mayMoveTransports() {
+	standbys := make([]*localReplica, len(names))
+	for index, name := range names {
+		standbys[index] = a.replicas[name]
+	}
+	if a.directory.stallingCount > 0 || a.stalls.hasRecentStall(a.now) || !a.mayMoveTransports() || !a.load.canResendOutages(standbys) {
 		return
 	}
 	for _, name := range names {

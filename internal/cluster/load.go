@@ -14,6 +14,9 @@ const (
 	// newRoomLoad stands for a room whose size is still unknown.
 	newRoomLoad     = 50
 	significantLoad = planner.SignificantLoad
+	// resendLoadFactor is the load of a room whose transports have just moved, relative to its usual one: its media, the
+	// outage's, and the copies of that on long paths.
+	resendLoadFactor = 3
 )
 
 // UsageSample is the Input that a driver delivers in every capacity.SampleInterval.
@@ -66,6 +69,17 @@ func (l *loadTracker) addPendingLoad(load int64) { l.pendingLoad += load }
 // isSaturated reports whether the node must start no room.
 func (l *loadTracker) isSaturated() bool {
 	return l.meter.IsSaturated(l.getExpectedLoad()) || l.joins.IsBacklogged(l.now)
+}
+
+// canResendOutages reports whether the node has the spare capacity to continue the transports of those standbys that can activate.
+func (l *loadTracker) canResendOutages(standbys []*localReplica) bool {
+	load := l.getExpectedLoad()
+	for _, local := range standbys {
+		if local.canActivate() {
+			load += resendLoadFactor * l.predictRoomLoad(local.id.Room)
+		}
+	}
+	return !l.overloaded && load <= l.getCapacity()
 }
 
 func (l *loadTracker) reserveJoin(joiner capacity.Joiner) (admissionTime time.Time, isReserved bool) {

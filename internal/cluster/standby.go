@@ -103,12 +103,14 @@ func (a *Agent) expireStandbys() {
 
 // activateStandbys activates the standbys of the node incarnation, which has crashed or has been silent for silence.
 func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason, silence time.Duration) {
+	var standbys []*localReplica
 	for _, name := range slices.Sorted(maps.Keys(a.replicas)) {
 		local, entry := a.replicas[name], a.directory.getOwner(name)
 		if entry.Owner.Incarnation == incarnation && (reason == store.ClaimCrash || !a.maySplitRoom(local) && silence >= a.takeovers.getSilenceTimeout(entry)) {
-			a.activateStandby(local, reason)
+			standbys = append(standbys, local)
 		}
 	}
+	a.activateTogether(standbys, reason)
 }
 
 // maySplitRoom reports whether an activation for an owner that still runs would cut off a client with one link, because
@@ -123,11 +125,19 @@ func (a *Agent) mayMoveTransports() bool { return !a.degraded && a.permit.IsVali
 // activateStandby makes the publishers send here, which needs neither the store nor SDP. The claim follows.
 // A wrong activation costs a move between two negotiated links, and nothing else.
 func (a *Agent) activateStandby(local *localReplica, reason store.ClaimReason) {
-	if local.canActivate() {
-		local.claimReason, local.hasForwarded, a.pendingReplicas[local.id.Room] = reason, true, local
-		a.emit(SendToRoom{Room: local.id.Room, Input: replica.Activate{
-			Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}, MayYield: !a.mayMoveTransports(),
-		}})
+	a.activateTogether([]*localReplica{local}, reason)
+}
+
+// activateTogether is activateStandby for standbys that share the node's spare capacity.
+func (a *Agent) activateTogether(standbys []*localReplica, reason store.ClaimReason) {
+	lacksCapacity := !a.load.canResendOutages(standbys)
+	for _, local := range standbys {
+		if local.canActivate() {
+			local.claimReason, local.hasForwarded, a.pendingReplicas[local.id.Room] = reason, true, local
+			a.emit(SendToRoom{Room: local.id.Room, Input: replica.Activate{
+				Activation: protocol.Activation{Epoch: local.epoch, Number: local.number}, MayYield: !a.mayMoveTransports(), LacksCapacity: lacksCapacity,
+			}})
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -26,6 +27,7 @@ const (
 // Reasons of TransitionLinksUsed.
 const (
 	reasonReversible   = "reversible"
+	reasonNoCapacity   = "no_capacity"
 	reasonNoCapability = "no_capability"
 	reasonNoGrant      = "no_grant"
 	reasonUnconfirmed  = "unconfirmed"
@@ -103,19 +105,26 @@ func (m *mover) canMove(sessions []*session, epoch int64) bool {
 	return len(m.inheritances) > 0 && slices.ContainsFunc(sessions, hasLink) && m.findObstacle(sessions, epoch) == ""
 }
 
-// moveTransports precedes the activation that ends the forwarding of the owner of epoch. A move cannot be reversed, so
-// none happens if mayYield is set.
-func (r *Replica) moveTransports(epoch int64, mayYield bool) {
+// findObstacle returns why the node cannot continue transports, or "".
+func (input Activate) findObstacle() (reason string) {
+	switch {
+	case input.MayYield:
+		return reasonReversible
+	case input.LacksCapacity:
+		return reasonNoCapacity
+	default:
+		return ""
+	}
+}
+
+// moveTransports precedes the activation that ends the forwarding of the owner of epoch. It moves none if nodeObstacle is set.
+func (r *Replica) moveTransports(epoch int64, nodeObstacle string) {
 	m := &r.mover
 	if m.pausedUntil = 0; len(m.inheritances) == 0 {
 		return
 	}
 	defer func() { m.inheritances = nil }()
-	reason := m.findObstacle(r.sessions, epoch)
-	if mayYield {
-		reason = reasonReversible
-	}
-	if reason != "" {
+	if reason := cmp.Or(nodeObstacle, m.findObstacle(r.sessions, epoch)); reason != "" {
 		r.addTransition(Transition{Kind: TransitionLinksUsed, Reason: reason})
 		return
 	}

@@ -46,6 +46,8 @@ type Activate struct {
 	Activation protocol.Activation
 	// MayYield tells that the node lacks a permit or the store, so the owner may well reverse the activation.
 	MayYield bool
+	// LacksCapacity tells that the node could not resend the outage without delaying other media.
+	LacksCapacity bool
 }
 
 // ExpectHandover is the Input that tells a standby that its node is about to claim the room. The claim waits
@@ -78,7 +80,7 @@ func (input Promote) applyTo(r *Replica) {
 	r.endOwnership(nil)
 	r.mover.recordEvents(r.state, restored.State, restored.Events)
 	r.replaceState(restored.State, Position{Epoch: input.Epoch, Index: restored.LastIndex})
-	r.moveTransports(input.PreviousEpoch, false)
+	r.moveTransports(input.PreviousEpoch, "")
 	r.setActivation(protocol.Activation{Epoch: input.Epoch})
 	r.effects.EndedEpoch = input.PreviousEpoch
 	r.writer, r.ownedEpoch = newWriter(r, restored, input), input.Epoch
@@ -140,7 +142,7 @@ func (r *Replica) replaceState(state room.State, position Position) {
 }
 
 func (input Activate) applyTo(r *Replica) {
-	r.moveTransports(input.Activation.Epoch, input.MayYield)
+	r.moveTransports(input.Activation.Epoch, input.findObstacle())
 	r.setActivation(input.Activation)
 	for _, session := range r.sessions {
 		r.sendHeartbeat(session, protocol.Heartbeat{})
