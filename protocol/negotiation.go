@@ -7,6 +7,15 @@ type Negotiation struct {
 	Offer *Offer      `json:"offer,omitzero"`
 	// NeedsRestart asks a node that controls ICE for an offer with new ICE credentials. See CapabilityNomination.
 	NeedsRestart bool `json:"needs_restart,omitzero"`
+	// Started comes from a node whose offer is outstanding. Its next offer names the same tracks, so a client may ignore it.
+	Started []StartedStream `json:"started,omitempty"`
+}
+
+// StartedStream names the track of a spare stream: a section on which the node's offers have had an SSRC, but no track.
+type StartedStream struct {
+	Mid     string `json:"mid"`
+	SSRC    uint32 `json:"ssrc"`
+	TrackID string `json:"track_id"`
 }
 
 // Offer is an SDP offer.

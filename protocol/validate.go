@@ -165,7 +165,7 @@ func (m ClientMessage) validate() error {
 		return validateContent(m.Lossy, MaxLossyContentBytes)
 	case m.History != nil:
 		return m.History.Validate()
-	case m.Negotiation != nil && *m.Negotiation == Negotiation{}:
+	case m.Negotiation != nil && m.Negotiation.Reply == nil && m.Negotiation.Offer == nil && !m.Negotiation.NeedsRestart:
 		return errors.New("negotiation has neither reply nor offer")
 	default:
 		return nil

@@ -73,6 +73,9 @@ each first unmute costs 80 offers and cannot be hedged until the standby's has a
 
 - **An unmuted microphone was forced into the first 12.** With 12 speakers, the next loudness report displaced it again 100 ms later, before its own speech was detected. That cost two rounds of offers for nothing, so it now ranks behind all who speak.
 - **One offer per round trip seemed bound enough.** With 12 open microphones, each mute changes every selection, and one identity may mute 25 times a second. Offers are now paced for each transport. The table still follows a mute at once.
+- **An offer alone named a spare stream.** An unmute that followed another within a round trip then waited for its answer, and took 200 to 310 ms instead of 120. `started` now names it at once.
+  With one seed on a shared machine, the p99 fell from 275 to 192 ms. It is only a hint, because the next offer repeats it, so it needs no resend, no capability and no state in a snapshot.
+- **A moved transport kept its spare streams,** although only the previous node may start a stream on their SSRCs. The first four unmutes would have waited for new ones. The new owner now replaces them.
 - **A spare stream first took any idle section.** An offer that names no track at all keeps the previous names, so the new SSRC would have had the old speaker's name. It now takes only a section that was idle before.
 - **The Go SDK searched the roster for each of its tracks at each event.** That was 5% of the load generator's CPU time, and is now one pass.
 - **The browser SDK listed every hidden video in its preferences,** and sent them again for each new camera: about 400 MB for 250 cameras, by calculation. The most common preference is now the default.
@@ -82,7 +85,6 @@ each first unmute costs 80 offers and cannot be hedged until the standby's has a
 
 ## What remains
 
-- An unmute that follows another offer within a round trip waits for its answer: 200 to 310 ms instead of 120 at an RTT of 60 ms. A message that names a spare stream outside an offer would remove that, for new SDKs only.
 - A drain waits up to 1 s for links that are negotiating, which in a busy lecture they can be throughout. One move took 1.8 s instead of 0.26, without loss.
 - Each commit that changes a track selects again for all clients, which takes 3 to 5 ms at 250, and 6% of a core while 25 join a second. An index of the unmuted tracks would remove most of it.
 - The first 51 clients keep about 50 sections, and so get half of the bytes of each round of offers. Rejecting idle sections would shrink those.

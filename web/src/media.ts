@@ -122,6 +122,7 @@ export class MediaDriver {
       case "setIntent":
         return this.#reportOutput(id, negotiator.setIntent(effect.tracks));
       case "negotiate":
+        if (effect.message.started) peer.startSpareStreams(effect.message.started);
         return this.#reportOutput(id, negotiator.receiveMessage(effect.message));
       case "continueTransport":
         peer.setIceServers(effect.iceServers);

@@ -8,7 +8,7 @@ import type { SdpEndpoint } from "./negotiator.js";
 import { configureOpusEncoder, configureStereoDecoder } from "./opus.js";
 import { selectUplinkOrientation } from "./orientation.js";
 import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
-import type { Offer, TrackInfo } from "./protocol.js";
+import type { Offer, StartedStream, TrackInfo } from "./protocol.js";
 import { recordOfferedSsrc } from "./reused-receiver.js";
 import { StandbyPair } from "./standby-pair.js";
 import { FULL_RESOLUTION_KBPS, insertStartBitrate, readEstimateKbps } from "./start-bitrate.js";
@@ -40,8 +40,8 @@ export class Peer implements SdpEndpoint {
   readonly #watchdog: GatheringWatchdog;
   readonly #uplinks: Uplink[] = [];
   #receivers = new Map<string, RTCRtpReceiver>();
-  /** The sections on which the node's last offer has an SSRC but no track. */
-  #spareStreams: { mid: string; ssrc: string; receiver: RTCRtpReceiver }[] = [];
+  /** The sections on which the node's last offer has an SSRC but no track, by that SSRC. */
+  #spareStreams = new Map<number, { receiver: RTCRtpReceiver; trackId?: string }>();
   readonly #restrictedTransceivers = new WeakSet<RTCRtpTransceiver>();
   #groupIds: ValuesByMid = new Map();
   /** Has a value for the sections on which the node sends stereo. */
@@ -85,27 +85,41 @@ export class Peer implements SdpEndpoint {
 
   async answerOffer({ sdp, tracks = {} }: Offer): Promise<string> {
     const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
-    this.#startSpareStreams(tracks, ssrcs);
+    this.startSpareStreams(Object.entries(tracks).map(([mid, id]) => ({ mid, ssrc: Number(ssrcs.get(mid)), track_id: id })));
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = new Map();
-    this.#spareStreams = [];
+    const previousSpares = this.#spareStreams;
+    this.#spareStreams = new Map();
     this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
     this.#stereoParameters = matchSections(sdp, /;(sprop-stereo=1)/);
     const sections = new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), section]));
     for (const transceiver of this.#connection.getTransceivers()) {
       const { mid, receiver } = transceiver;
-      const trackId = mid === null ? undefined : tracks[mid];
-      const ssrc = ssrcs.get(mid);
+      const ssrc = Number(ssrcs.get(mid));
+      const offeredId = mid === null ? undefined : tracks[mid];
+      // A spare stream may have started after the node made this offer.
+      const trackId = offeredId ?? previousSpares.get(ssrc)?.trackId;
       if (trackId) this.#receivers.set(trackId, receiver);
-      else if (mid !== null && ssrc) this.#spareStreams.push({ mid, ssrc, receiver });
+      if (ssrc && !offeredId) this.#spareStreams.set(ssrc, { receiver, trackId });
       const section = sections.get(mid ?? "") ?? "";
       if (/^a=send(only|recv)/m.test(section) && !this.#restrictedTransceivers.has(transceiver)) {
         this.#restrictedTransceivers.add(transceiver);
         restrictCodecs(transceiver, readCodec(section), false);
       }
-      recordOfferedSsrc(receiver, Number(ssrc));
+      recordOfferedSsrc(receiver, ssrc);
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
+  }
+
+  /** Plays those of `streams` that were spare. Their packets are already arriving, so this waits for no description. */
+  startSpareStreams(streams: readonly StartedStream[]): void {
+    for (const { ssrc, track_id: trackId } of streams) {
+      const spare = this.#spareStreams.get(ssrc);
+      if (!spare || spare.trackId) continue;
+      spare.trackId = trackId;
+      this.#receivers.set(trackId, spare.receiver);
+      this.#listener.handleMediaArrived();
+    }
   }
 
   async rollBackOffer(): Promise<void> {
@@ -223,16 +237,6 @@ export class Peer implements SdpEndpoint {
   close(): void {
     this.#watchdog.stop();
     this.#connection.close();
-  }
-
-  /** Plays the spare streams that an offer names, before the browser has applied it. Their packets are already arriving. */
-  #startSpareStreams(trackIds: Record<string, string>, ssrcs: ValuesByMid): void {
-    for (const { mid, ssrc, receiver } of this.#spareStreams) {
-      const trackId = trackIds[mid];
-      if (!trackId || ssrcs.get(mid) !== ssrc) continue;
-      this.#receivers.set(trackId, receiver);
-      this.#listener.handleMediaArrived();
-    }
   }
 
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */

@@ -124,6 +124,7 @@ export interface Negotiation {
   reply?: OfferReply;
   offer?: Offer;
   needs_restart?: boolean;
+  started?: StartedStream[];
 }
 
 export interface Ping {
@@ -323,6 +324,12 @@ export interface OfferReplyFields {
   sdp?: string;
   track_ids?: string[];
   reason?: string;
+}
+
+export interface StartedStream {
+  mid: string;
+  ssrc: number;
+  track_id: string;
 }
 
 export interface Activation {

@@ -195,6 +195,15 @@ func TestUnmutedStudentIsForwardedBeforeAnyAnswer(t *testing.T) {
 	}
 }
 
+func TestSecondUnmuteDoesNotWaitForTheAnswersToTheFirst(t *testing.T) {
+	l := newLecture(t, 60, true)
+	l.requestAction(57, protocol.ActionUnmute)
+	l.requestAction(58, protocol.ActionUnmute)
+	require.Equal(t, formatStudents(57, 59), l.listForwarded(l.students[59]))
+	l.answerOffers()
+	require.Equal(t, formatStudents(57, 59), l.listForwarded(l.students[59]))
+}
+
 func TestSpeechChangesSelectionsAtABoundedRate(t *testing.T) {
 	l := newLecture(t, 60, false)
 	listener := l.students[59]

@@ -73,8 +73,13 @@ func (n *Negotiator) SetIntent(tracks []Track) {
 }
 
 // Negotiate makes an offer if the state is stable and the intent differs from Sending.
+// While an offer is outstanding, it only starts spare streams.
 func (n *Negotiator) Negotiate() Output {
 	var output Output
+	if started := n.startSpareStreamsEarly(&output); started != nil {
+		output.Message = &protocol.Negotiation{Started: started}
+		return output
+	}
 	output.setMessage(nil, n.createOfferIfNeeded(&output))
 	return output
 }
@@ -105,6 +110,7 @@ func (n *Negotiator) receiveMessage(message protocol.Negotiation) (Output, error
 		}
 		n.lastReply = reply
 	}
+	n.receiveStartedStreams(message.Started, &output)
 	if message.NeedsRestart {
 		n.RequestRestart()
 	}

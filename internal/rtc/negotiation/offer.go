@@ -81,7 +81,7 @@ func (n *Negotiator) planSections() []section {
 	for index, s := range sections {
 		if track := s.getLocalTrack(); unassigned[track] && !slices.Contains(n.expiredSSRCs, s.local.ssrc) {
 			delete(unassigned, track)
-		} else if !s.local.isSpare() {
+		} else if !s.local.isSpare() || !n.hasAllocated(s.local.ssrc) {
 			sections[index].local = source{}
 		}
 	}

@@ -4,11 +4,12 @@ import (
 	"slices"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
+	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// A spare stream is an audio section with a negotiated SSRC and no track. The peer ignores it until an offer names its
-// track. Its packets can therefore follow that offer at once, one round trip before those of a new section.
-// A spare stream carries nothing before its track, and no other track afterward.
+// A spare stream is an audio section with a negotiated SSRC and no track. The peer ignores it until an offer, or a
+// protocol.StartedStream, names its track. Its packets can therefore follow that at once, one round trip before those
+// of a new section. A spare stream carries nothing before its track, and no other track afterward.
 
 // spareGroupBit separates the synchronization groups of spare streams from those of Track.SyncGroup.
 const spareGroupBit = 1 << 31
@@ -24,14 +25,14 @@ func (n *Negotiator) KeepSpareStreams(count int) (isChanged bool) {
 
 func (s *source) isSpare() bool { return s.ssrc != 0 && s.trackID == "" }
 
-// assignSpareStreams gives the spare streams in sections to tracks of unassigned, which it removes from that set.
+// assignSpareStreams gives the negotiated spare streams in sections to tracks of unassigned, which it removes from that set.
 // It skips a track whose group is on another section, because the group of a negotiated SSRC cannot change.
 func (n *Negotiator) assignSpareStreams(sections []section, unassigned map[Track]bool) {
 	for _, track := range n.intent.tracks {
 		if !unassigned[track] || track.Codec != codec.Opus || track.IsStereo {
 			continue
 		}
-		index := slices.IndexFunc(sections, func(s section) bool { return s.local.isSpare() })
+		index := n.findSpareStream(sections)
 		if index < 0 {
 			return
 		}
@@ -40,6 +41,16 @@ func (n *Negotiator) assignSpareStreams(sections []section, unassigned map[Track
 			delete(unassigned, track)
 		}
 	}
+}
+
+// findSpareStream returns the index of a spare stream that both sections and the stable ones have, or -1.
+func (n *Negotiator) findSpareStream(sections []section) int {
+	for index := range n.sections {
+		if local := &sections[index].local; local.isSpare() && *local == n.sections[index].local {
+			return index
+		}
+	}
+	return -1
 }
 
 // collectSpareGroups returns the source.spareGroup of each Track.SyncGroup that has one in sections.
@@ -91,5 +102,44 @@ func (n *Negotiator) startSpareStreams(offered []section, output *Output) {
 	}
 	if started != nil {
 		n.setStableSections(started, output)
+	}
+}
+
+// startSpareStreamsEarly gives spare streams to the tracks that would otherwise wait for the answer to the outstanding offer.
+// The offer that replaces those spare streams follows that answer.
+func (n *Negotiator) startSpareStreamsEarly(output *Output) (started []protocol.StartedStream) {
+	if n.pending == nil || !n.intent.dirty || n.findSpareStream(n.pending.sections) < 0 {
+		return nil
+	}
+	offered, unassigned := slices.Clone(n.pending.sections), n.intent.collectOfferable()
+	for _, s := range slices.Concat(n.sections, offered) {
+		delete(unassigned, s.getLocalTrack())
+	}
+	n.assignSpareStreams(offered, unassigned)
+	for index, s := range offered {
+		if s.local != n.pending.sections[index].local {
+			started = append(started, protocol.StartedStream{Mid: s.mid, SSRC: s.local.ssrc, TrackID: s.local.trackID})
+		}
+	}
+	n.pending.sections = offered
+	n.startSpareStreams(offered, output)
+	return started
+}
+
+// receiveStartedStreams ignores a stream that an offer could not name so. The next offer then settles it.
+func (n *Negotiator) receiveStartedStreams(started []protocol.StartedStream, output *Output) {
+	for _, stream := range started {
+		index := slices.IndexFunc(n.sections, func(s section) bool { return s.mid == stream.Mid && s.remoteSends && s.remote.trackID == "" })
+		if n.config.Role != Polite || index < 0 || protocol.ValidateTrackID(stream.TrackID) != nil {
+			continue
+		}
+		sections := slices.Clone(n.sections)
+		sections[index].remote = source{trackID: stream.TrackID, ssrc: stream.SSRC}
+		if _, err := n.checkRemoteTracks(sections); err != nil {
+			continue
+		}
+		if n.setStableSections(sections, output); n.pending != nil {
+			n.pending.sections[index].remote = sections[index].remote
+		}
 	}
 }

@@ -54,6 +54,41 @@ func TestSpareStreamStartsWithTheOfferThatNamesItsTrack(t *testing.T) {
 	require.Len(t, client.Receiving(), 4)
 }
 
+func TestSpareStreamStartsWhileAnOfferIsOutstanding(t *testing.T) {
+	for name, isDelivered := range map[string]bool{"the client takes the name": true, "the client ignores it": false} {
+		t.Run(name, func(t *testing.T) {
+			h := newSpareHarness(t, 2)
+			server, client := h.peers[Impolite], &h.peers[Polite]
+			h.offerInGroups("a1")
+			output := h.offerInGroups("a1", "a2", "a3")
+			require.True(t, output.StreamsChanged)
+			require.Nil(t, output.Message.Offer)
+			require.Equal(t, []string{"a1", "a2"}, listTrackIDs(server.Sending()), "the offer's new spare stream is not negotiated yet")
+
+			if h.deliverMessage(Polite); isDelivered {
+				h.deliverMessage(Polite)
+				require.Equal(t, server.Sending(), client.Receiving())
+			}
+			client.inbox = nil
+			started := server.Sending()[1]
+			h.deliverAll()
+			require.Contains(t, client.Receiving(), started)
+		})
+	}
+}
+
+func TestRestoredServerReplacesItsSpareStreams(t *testing.T) {
+	const firstSSRC = 7000
+	h := newSpareHarness(t, 1)
+	h.restoreServer(firstSSRC)
+	server := h.peers[Impolite]
+	server.KeepSpareStreams(1)
+	h.setIntent(Impolite)
+	h.deliverAll()
+	h.offerInGroups("a1")
+	require.EqualValues(t, firstSSRC, server.Sending()[0].SSRC)
+}
+
 func TestTrackOnASpareStreamSharesOneGroupWithItsVideo(t *testing.T) {
 	h := newSpareHarness(t, 2)
 	server := h.peers[Impolite]

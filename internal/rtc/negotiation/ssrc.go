@@ -28,6 +28,11 @@ func (n *Negotiator) allocateSSRC() uint32 {
 	}
 }
 
+// hasAllocated is false for a local SSRC from before a Restore. This side may continue a stream on that, but not start one.
+func (n *Negotiator) hasAllocated(ssrc uint32) bool {
+	return n.config.FirstSSRC == nil || ssrc-*n.config.FirstSSRC < n.allocatedCount
+}
+
 // allowsRemote reports whether the peer may send ssrc on mid. It may do so again on the same mid,
 // where a browser continues one RTP stream from track to track.
 func (r ssrcRegistry) allowsRemote(ssrc uint32, mid string) bool {

@@ -37,3 +37,23 @@ test("the offer for a full room would fit in one message", async (context) => {
   context.diagnostic(`${offer.length / SECTION_COUNT} bytes a section`);
   assert.ok(expectedBytes < MAX_MESSAGE_BYTES, `${MAX_SECTION_COUNT} sections would take ${expectedBytes} bytes`);
 });
+
+test("a spare stream keeps the name that it got outside an offer, until its SSRC ends", async (context) => {
+  const [site, browser] = [await startSite(), await launchBrowser()];
+  context.after(() => Promise.all([browser.close(), site.stop()]));
+  const page = await openPage(browser, site.url);
+  const steps = await page.evaluate(async (sdp) => {
+    const peer = new (await import("/dist/src/peer.js")).Peer(1, {}, 300, { handlePathChanged() {}, handleMediaArrived() {} });
+    const listNames = () => ["tutor", "ada", "bob", "cy"].filter((trackId) => peer.findReceiver(trackId)).join();
+    const steps = [];
+    await peer.answerOffer({ sdp, tracks: { s0: "tutor" } });
+    const outstanding = peer.answerOffer({ sdp, tracks: { s0: "tutor", s2: "ada" } });
+    steps.push(listNames());
+    peer.startSpareStreams([1004, 1000, 1002].map((ssrc) => ({ ssrc, track_id: ssrc === 1004 ? "bob" : "cy" })));
+    await outstanding;
+    steps.push(listNames());
+    await peer.answerOffer({ sdp: sdp.replace("ssrc:1004", "ssrc:2004"), tracks: { s0: "tutor", s2: "ada" } });
+    return [...steps, listNames()];
+  }, buildNodeOffer());
+  assert.deepEqual(steps, ["tutor,ada", "tutor,ada,bob", "tutor,ada"]);
+});

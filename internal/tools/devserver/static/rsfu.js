@@ -940,8 +940,8 @@ var Peer = class {
   #watchdog;
   #uplinks = [];
   #receivers = /* @__PURE__ */ new Map();
-  /** The sections on which the node's last offer has an SSRC but no track. */
-  #spareStreams = [];
+  /** The sections on which the node's last offer has an SSRC but no track, by that SSRC. */
+  #spareStreams = /* @__PURE__ */ new Map();
   #restrictedTransceivers = /* @__PURE__ */ new WeakSet();
   #groupIds = /* @__PURE__ */ new Map();
   /** Has a value for the sections on which the node sends stereo. */
@@ -978,27 +978,39 @@ var Peer = class {
   }
   async answerOffer({ sdp, tracks = {} }) {
     const ssrcs = matchSections(sdp, /^a=ssrc:(\d+)/m);
-    this.#startSpareStreams(tracks, ssrcs);
+    this.startSpareStreams(Object.entries(tracks).map(([mid, id]) => ({ mid, ssrc: Number(ssrcs.get(mid)), track_id: id })));
     await this.#applyRemoteDescription("offer", sdp);
     this.#receivers = /* @__PURE__ */ new Map();
-    this.#spareStreams = [];
+    const previousSpares = this.#spareStreams;
+    this.#spareStreams = /* @__PURE__ */ new Map();
     this.#groupIds = matchSections(sdp, /^a=msid:(\S+)/m);
     this.#stereoParameters = matchSections(sdp, /;(sprop-stereo=1)/);
     const sections = new Map(sdp.split(SECTION_SEPARATOR).map((section) => [readMid(section), section]));
     for (const transceiver of this.#connection.getTransceivers()) {
       const { mid, receiver } = transceiver;
-      const trackId = mid === null ? void 0 : tracks[mid];
-      const ssrc = ssrcs.get(mid);
+      const ssrc = Number(ssrcs.get(mid));
+      const offeredId = mid === null ? void 0 : tracks[mid];
+      const trackId = offeredId ?? previousSpares.get(ssrc)?.trackId;
       if (trackId) this.#receivers.set(trackId, receiver);
-      else if (mid !== null && ssrc) this.#spareStreams.push({ mid, ssrc, receiver });
+      if (ssrc && !offeredId) this.#spareStreams.set(ssrc, { receiver, trackId });
       const section = sections.get(mid ?? "") ?? "";
       if (/^a=send(only|recv)/m.test(section) && !this.#restrictedTransceivers.has(transceiver)) {
         this.#restrictedTransceivers.add(transceiver);
         restrictCodecs(transceiver, readCodec(section), false);
       }
-      recordOfferedSsrc(receiver, Number(ssrc));
+      recordOfferedSsrc(receiver, ssrc);
     }
     return this.#applyLocalDescription(await this.#connection.createAnswer());
+  }
+  /** Plays those of `streams` that were spare. Their packets are already arriving, so this waits for no description. */
+  startSpareStreams(streams) {
+    for (const { ssrc, track_id: trackId } of streams) {
+      const spare = this.#spareStreams.get(ssrc);
+      if (!spare || spare.trackId) continue;
+      spare.trackId = trackId;
+      this.#receivers.set(trackId, spare.receiver);
+      this.#listener.handleMediaArrived();
+    }
   }
   async rollBackOffer() {
     const isFirstOffer = this.#connection.signalingState === "have-local-offer" && !this.#connection.currentRemoteDescription;
@@ -1099,15 +1111,6 @@ var Peer = class {
   close() {
     this.#watchdog.stop();
     this.#connection.close();
-  }
-  /** Plays the spare streams that an offer names, before the browser has applied it. Their packets are already arriving. */
-  #startSpareStreams(trackIds, ssrcs) {
-    for (const { mid, ssrc, receiver } of this.#spareStreams) {
-      const trackId = trackIds[mid];
-      if (!trackId || ssrcs.get(mid) !== ssrc) continue;
-      this.#receivers.set(trackId, receiver);
-      this.#listener.handleMediaArrived();
-    }
   }
   /** Gives each link's receivers their own track ids, because Chromium ignores an added track whose id is in the stream. */
   #applyRemoteDescription(type, nodeSdp) {
@@ -1324,6 +1327,7 @@ var MediaDriver = class {
       case "setIntent":
         return this.#reportOutput(id, negotiator.setIntent(effect.tracks));
       case "negotiate":
+        if (effect.message.started) peer.startSpareStreams(effect.message.started);
         return this.#reportOutput(id, negotiator.receiveMessage(effect.message));
       case "continueTransport":
         peer.setIceServers(effect.iceServers);

@@ -175,7 +175,7 @@ func reduceNegotiation(negotiation *protocol.Negotiation) *protocol.Negotiation 
 	if negotiation == nil {
 		return nil
 	}
-	reduced := &protocol.Negotiation{Offer: reduceOffer(negotiation.Offer)}
+	reduced := &protocol.Negotiation{Offer: reduceOffer(negotiation.Offer), Started: negotiation.Started}
 	if negotiation.Reply != nil {
 		reply := *negotiation.Reply
 		reply.SDP = SummarizeSDP(reply.SDP, nil)
