@@ -36,6 +36,11 @@ linters:
           list-mode: lax
           allow: [github.com/wovenleaf/rsfu/internal/store, github.com/wovenleaf/rsfu/internal/platform]
           deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
+        cell:
+          files: ["**/internal/cell/**", "!$test"]
+          list-mode: lax
+          allow: [github.com/wovenleaf/rsfu/internal/cell, github.com/wovenleaf/rsfu/internal/store]
+          deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
         forward:
           files: ["**/internal/forward/**", "!$test"]
           list-mode: lax
@@ -59,7 +64,7 @@ linters:
         server:
           files: ["**/internal/server/**", "!$test"]
           list-mode: lax
-          allow: [github.com/wovenleaf/rsfu/internal/server, github.com/wovenleaf/rsfu/internal/platform, github.com/wovenleaf/rsfu/internal/rtc, github.com/wovenleaf/rsfu/internal/store, github.com/wovenleaf/rsfu/internal/forward, github.com/wovenleaf/rsfu/internal/room, github.com/wovenleaf/rsfu/internal/cluster]
+          allow: [github.com/wovenleaf/rsfu/internal/server, github.com/wovenleaf/rsfu/internal/platform, github.com/wovenleaf/rsfu/internal/rtc, github.com/wovenleaf/rsfu/internal/store, github.com/wovenleaf/rsfu/internal/forward, github.com/wovenleaf/rsfu/internal/room, github.com/wovenleaf/rsfu/internal/cluster, github.com/wovenleaf/rsfu/internal/cell]
           deny: [{ pkg: github.com/wovenleaf/rsfu/internal, desc: see the layers in docs/contributing.md }]
         roster:
           files: ["**/internal/room/roster/**", "**/protocol/**", "**/auth/**", "!$test"]

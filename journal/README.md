@@ -46,7 +46,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Placement and rebalancing](decisions/placement.md). **Partly superseded** by [measured load](decisions/measured-load.md) and [the planner](decisions/planner.md)
 - [One planner, relief, and the pace of joins](decisions/planner.md)
 - [Regions](decisions/regions.md)
-- [Cells: a design](decisions/cells.md)
+- [Cells](decisions/cells.md)
 - [Measured load](decisions/measured-load.md)
 - [Moves away from running nodes](decisions/move-budget.md)
 - [An overloaded node lowers the cameras' bitrate first](decisions/camera-reduction.md)

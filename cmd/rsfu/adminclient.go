@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -61,13 +62,13 @@ func (v view[T]) printList(ctx context.Context, flags *adminFlags, path ...strin
 		return err
 	}
 	items, err := admin.ListAll[T](ctx, client, path...)
-	if err != nil {
+	if _, isPartial := errors.AsType[*admin.PartialListError](err); err != nil && !isPartial {
 		return err
 	}
 	if flags.JSON {
-		return printJSON(items)
+		return errors.Join(printJSON(items), err)
 	}
-	return v.printTable(items...)
+	return errors.Join(v.printTable(items...), err)
 }
 
 func (v view[T]) printResponse(ctx context.Context, flags *adminFlags, call admin.Call) error {

@@ -24,6 +24,7 @@ const defaultDevDirectory = ".rsfu-dev"
 type devCommand struct {
 	Nodes        int             `default:"3" help:"Number of nodes."`
 	StoreMembers int             `default:"3" help:"Number of store members."`
+	Cells        layout.Cells    `placeholder:"COUNT" help:"Number of cells, cell-0 and so on, among which the nodes and members are divided. Default: none."`
 	Regions      int             `placeholder:"COUNT" help:"Number of regions, region-0 and so on, among which the nodes and members are divided. Default: none."`
 	RegionRTT    time.Duration   `default:"80ms" help:"Round-trip time between two regions."`
 	ClientRTT    []time.Duration `placeholder:"DURATION" help:"Round-trip time from every client to each region, such as 10ms,90ms,90ms. It needs the loopback address 127.0.0.2. Default: none."`
@@ -44,6 +45,7 @@ func (c *devCommand) Run(ctx context.Context) error {
 		NodeCount:        c.Nodes,
 		StoreMemberCount: c.StoreMembers,
 		Regions:          layout.Regions{Count: c.Regions, RTT: c.RegionRTT},
+		Cells:            c.Cells,
 		ClientRTTs:       c.ClientRTT,
 		FirstPort:        c.FirstPort,
 		NodeArguments:    c.NodeArguments,
@@ -55,12 +57,15 @@ func (c *devCommand) Run(ctx context.Context) error {
 }
 
 func (c *devCommand) serveClassroom(ctx context.Context, cluster *localcluster.Cluster) error {
-	etcd, err := etcdstore.Open(ctx, etcdstore.Config{Endpoints: cluster.StoreEndpoints(), Logger: slog.New(slog.DiscardHandler)})
-	if err != nil {
-		return err
+	config := devserver.Config{Key: cluster.Key, Region: c.findNearestRegion()}
+	for endpoints := range slices.Chunk(cluster.StoreEndpoints(), c.StoreMembers/c.Cells.CountStores()) {
+		etcd, err := etcdstore.Open(ctx, etcdstore.Config{Endpoints: endpoints, Logger: slog.New(slog.DiscardHandler)})
+		if err != nil {
+			return err
+		}
+		defer etcd.Close()
+		config.Watches = append(config.Watches, etcd.Watch)
 	}
-	defer etcd.Close()
-	config := devserver.Config{Key: cluster.Key, WatchStore: etcd.Watch, Region: c.findNearestRegion()}
 	for _, node := range cluster.Nodes {
 		config.Nodes = append(config.Nodes, devserver.Node{Name: node.Name, URL: node.URL, AdminURL: node.AdminURL, Process: node})
 	}
@@ -88,8 +93,12 @@ func (c *devCommand) printSummary(cluster *localcluster.Cluster, classroomURL st
 	const row = "  %-8s %s\n"
 	fmt.Println("The cluster is ready. Press Ctrl-C to stop it.")
 	fmt.Println("Open the example classroom at", classroomURL)
-	for _, node := range cluster.Nodes {
-		fmt.Printf(row, node.Name, strings.TrimSpace(node.URL+"  admin API: "+node.AdminURL+"  "+node.Region))
+	for index, node := range cluster.Nodes {
+		labels := node.Region
+		if c.Cells > 0 {
+			labels = layout.FormatCell(c.Cells.GetNodeCell(index)) + "  " + labels
+		}
+		fmt.Printf(row, node.Name, strings.TrimSpace(node.URL+"  admin API: "+node.AdminURL+"  "+labels))
 	}
 	fmt.Printf(row, "store", strings.Join(cluster.StoreEndpoints(), ","))
 	fmt.Printf(row, "logs", c.Directory)

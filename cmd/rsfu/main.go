@@ -38,6 +38,7 @@ type commandLine struct {
 	Secret      secretCommand      `cmd:"" help:"Print a secret for the application's backend."`
 	Room        roomCommand        `cmd:"" help:"Inspect, moderate and move rooms."`
 	Node        nodeCommand        `cmd:"" help:"Inspect and drain nodes."`
+	Cell        cellCommand        `cmd:"" help:"List, add and retire the clusters that form one service."`
 	Upgrade     upgradeCommand     `cmd:"" help:"Inspect and finalize an upgrade."`
 	Record      recordCommand      `cmd:"" help:"Record rooms to files."`
 	Compose     composeCommand     `cmd:"" help:"Turn a recorded lesson into one video, with ffmpeg."`

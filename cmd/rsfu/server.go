@@ -29,6 +29,7 @@ type serverCommand struct {
 	Host   string `placeholder:"NAME" help:"Machine that runs this node. Standbys are on another one. Default: the host name."`
 	Zone   string `placeholder:"NAME" help:"Availability zone of this node. Standbys are in another one, and admission reserves the largest. Default: none."`
 	Region string `placeholder:"NAME" help:"Region of this node. A room and its standby stay in one region, and continue in another if that is lost. Default: none."`
+	Cell   string `placeholder:"NAME" help:"Name of this node's cluster, if several form one service; see docs/cells.md. Default: none."`
 
 	Listen           netip.AddrPort `default:"127.0.0.1:7880" help:"Address that serves clients."`
 	AdvertiseURL     string         `placeholder:"URL" help:"ws:// or wss:// URL at which clients reach this node. Default: the --listen address."`
@@ -78,6 +79,7 @@ func (c *serverCommand) Run(ctx context.Context) error {
 		Host:               c.Host,
 		Zone:               c.Zone,
 		Region:             c.Region,
+		Cell:               c.Cell,
 		ListenAddress:      c.Listen,
 		AdvertisedURL:      c.AdvertiseURL,
 		PeerListenAddress:  c.PeerListen,

@@ -11,20 +11,20 @@ import (
 )
 
 var nodeView = view[admin.Node]{
-	headings: []string{"NODE", "ROOMS", "LOAD", "CAPACITY", "DRAINING", "OVERLOADED", "VERSION", "URL", "HOST", "ZONE", "STALLING", "REGION"},
+	headings: []string{"NODE", "ROOMS", "LOAD", "CAPACITY", "DRAINING", "OVERLOADED", "VERSION", "URL", "HOST", "ZONE", "STALLING", "CELL", "REGION"},
 	listCells: func(n admin.Node) []any {
-		return []any{n.Name, n.RoomCount, n.Load, n.Capacity, n.Draining, n.Overloaded, n.Version, n.URL, n.Host, n.Zone, n.Stalling, n.Region}
+		return []any{n.Name, n.RoomCount, n.Load, n.Capacity, n.Draining, n.Overloaded, n.Version, n.URL, n.Host, n.Zone, n.Stalling, n.Cell, n.Region}
 	},
 }
 
 var roomView = view[admin.Room]{
-	headings: []string{"ROOM", "PARTICIPANTS", "NODE", "EPOCH", "CLAIM REASON", "RECORDING", "HOME REGION", "ATTRIBUTES"},
+	headings: []string{"ROOM", "PARTICIPANTS", "NODE", "EPOCH", "CLAIM REASON", "RECORDING", "CELL", "HOME REGION", "ATTRIBUTES"},
 	listCells: func(r admin.Room) []any {
 		var participants any = r.ParticipantCount
 		if r.Unreadable {
 			participants = "unreadable"
 		}
-		return []any{r.Name, participants, r.Node, r.Epoch, r.ClaimReason, formatRecording(r), r.HomeRegion, formatAttributes(r.Attributes)}
+		return []any{r.Name, participants, r.Node, r.Epoch, r.ClaimReason, formatRecording(r), r.Cell, r.HomeRegion, formatAttributes(r.Attributes)}
 	},
 }
 

@@ -17,24 +17,24 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} cannot renew its lease. Check its link to the store."}
       - alert: RsfuNoFailoverCapacity
-        expr: sum(rsfu_load) > sum(rsfu_capacity * rsfu_ready) - max(rsfu_capacity * rsfu_ready)
+        expr: sum by (cell) (rsfu_load) > sum by (cell) (rsfu_capacity * rsfu_ready) - max by (cell) (rsfu_capacity * rsfu_ready)
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The other nodes could not carry the rooms of the largest one. Add a node."}
       - alert: RsfuNoZoneFailoverCapacity
         # A zone that has all of the capacity does not count, nor does such a host below.
         expr: |
-          sum by (node_zone) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_zone) rsfu_node_info{node_zone!=""})
-            < scalar(sum(rsfu_capacity * rsfu_ready))
-            > scalar(sum(rsfu_capacity * rsfu_ready) - sum(rsfu_load))
+          sum by (cell, node_zone) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_zone) rsfu_node_info{node_zone!=""})
+            < on (cell) group_left sum by (cell) (rsfu_capacity * rsfu_ready)
+            > on (cell) group_left sum by (cell) (rsfu_capacity * rsfu_ready) - sum by (cell) (rsfu_load)
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The other nodes could not carry the rooms of the zone {{ $labels.node_zone }}. Add a node elsewhere."}
       - alert: RsfuNoRegionFailoverCapacity
         expr: |
-          sum by (node_region) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_region) rsfu_node_info{node_region!=""})
-            < scalar(sum(rsfu_capacity * rsfu_ready))
-            > scalar(sum(rsfu_capacity * rsfu_ready) - sum(rsfu_load))
+          sum by (cell, node_region) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_region) rsfu_node_info{node_region!=""})
+            < on (cell) group_left sum by (cell) (rsfu_capacity * rsfu_ready)
+            > on (cell) group_left sum by (cell) (rsfu_capacity * rsfu_ready) - sum by (cell) (rsfu_load)
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The other regions could not carry the rooms of {{ $labels.node_region }}. Add nodes there."}
@@ -45,13 +45,23 @@ groups:
         annotations: {summary: "{{ $value }} rooms run outside their home region. That region is lost or full, or their tokens name an unknown one."}
       - alert: RsfuNoHostFailoverCapacity
         expr: |
-          sum by (node_host) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_host) rsfu_node_info{node_host!=""})
-            < scalar(sum(rsfu_capacity * rsfu_ready))
-            > scalar(sum(rsfu_capacity * rsfu_ready) - sum(rsfu_load))
-            and count by (node_host) (rsfu_node_info) > 1
+          sum by (cell, node_host) (rsfu_capacity * rsfu_ready * on (instance) group_left (node_host) rsfu_node_info{node_host!=""})
+            < on (cell) group_left sum by (cell) (rsfu_capacity * rsfu_ready)
+            > on (cell) group_left sum by (cell) (rsfu_capacity * rsfu_ready) - sum by (cell) (rsfu_load)
+            and count by (cell, node_host) (rsfu_node_info) > 1
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The other nodes could not carry the rooms of the host {{ $labels.node_host }}. Add a node elsewhere."}
+      - alert: RsfuCellUnreachable
+        expr: min by (cell) (rsfu_unreachable_cells) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "No node of this cell reaches {{ $value }} of the others. Run rsfu cell list."}
+      - alert: RsfuCellUnsettled
+        expr: max by (cell) (rsfu_cell_settled) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The cell has no map or cannot settle it, so some new rooms do not start. Run rsfu cell list."}
       - alert: RsfuNodeStalling
         expr: rsfu_stalling == 1
         for: 1m

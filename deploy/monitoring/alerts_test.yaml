@@ -105,6 +105,24 @@ tests:
           - {labels: '{alertname="RsfuNoRegionFailoverCapacity"}', value: 1}
           - {labels: '{alertname="RsfuRoomsDisplaced"}', value: 1}
 
+  - name: a full and unsettled cell beside an empty one that does not reach it
+    interval: 1m
+    input_series:
+      - {series: 'rsfu_ready{instance="a", cell="full"}', values: 1x15}
+      - {series: 'rsfu_capacity{instance="a", cell="full"}', values: 100x15}
+      - {series: 'rsfu_load{instance="a", cell="full"}', values: 50x15}
+      - {series: 'rsfu_cell_settled{instance="a", cell="full"}', values: 0x15}
+      - {series: 'rsfu_ready{instance="b", cell="empty"}', values: 1x15}
+      - {series: 'rsfu_capacity{instance="b", cell="empty"}', values: 100x15}
+      - {series: 'rsfu_unreachable_cells{instance="b", cell="empty"}', values: 1x15}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="RsfuNoFailoverCapacity"}', value: 1}
+          - {labels: '{alertname="RsfuCellUnsettled"}', value: 1}
+          - {labels: '{alertname="RsfuCellUnreachable"}', value: 1}
+
   - name: a load that survives a node but not its host or zone
     interval: 1m
     input_series:

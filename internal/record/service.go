@@ -84,6 +84,9 @@ func (s *Service) listPending(ctx context.Context) ([]admin.PendingRecording, er
 	ctx, cancel := context.WithTimeout(ctx, listTimeout)
 	defer cancel()
 	pending, err := admin.ListAll[admin.PendingRecording](ctx, s.adminClients[s.adminIndex], "pending-recordings")
+	if _, isPartial := errors.AsType[*admin.PartialListError](err); isPartial {
+		return pending, nil
+	}
 	if err != nil {
 		s.adminIndex = (s.adminIndex + 1) % len(s.adminClients)
 	}

@@ -239,6 +239,8 @@ type Claim struct {
 	Reason ClaimReason
 	// HomeRegion replaces that of the owner record.
 	HomeRegion string
+	// Guard is set by a node with a cell if PreviousEpoch is 0. Only etcdstore has cells.
+	Guard *CreationGuard `json:",omitempty"`
 }
 
 // ClaimResult is the outcome of a Claim.

@@ -27,6 +27,8 @@ type testCluster struct {
 	*localcluster.Cluster
 	t         *testing.T
 	tokenPath string
+	// joinURLs, if set, replace those of all nodes in a join.
+	joinURLs []string
 }
 
 func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
@@ -35,7 +37,7 @@ func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
 
 func startClusterWithConfig(t *testing.T, config localcluster.Config) *testCluster {
 	t.Parallel()
-	config.StoreMemberCount = 1
+	config.StoreMemberCount = config.Cells.CountStores()
 	c := &testCluster{t: t, tokenPath: filepath.Join(t.TempDir(), "admin.token")}
 	c.Cluster = clustertest.Start(t, config)
 	require.NoError(t, os.WriteFile(c.tokenPath, []byte(c.runCommand("secret", "admin")), 0o600))

@@ -32,8 +32,12 @@ type participant struct {
 func (c *testCluster) attemptJoin(token string) (p *participant, err error) {
 	p = &participant{t: c.t, token: token, microphone: client.NewLocalTrack(client.TrackConfig{Kind: protocol.KindAudio})}
 	p.Participant = clustertest.NewParticipant(c.t, c.Cluster, waiter)
+	urls := c.joinURLs
+	if urls == nil {
+		urls = c.URLs()
+	}
 	p.Session, err = client.Join(newContext(c.t), client.Config{
-		URLs: c.URLs(), Token: token, Dial: p.dialNode, Tracks: []*client.LocalTrack{p.microphone},
+		URLs: urls, Token: token, Dial: p.dialNode, Tracks: []*client.LocalTrack{p.microphone},
 		OnPacket: func(packet client.Packet) {
 			getCounter(&p.packetCounts, packet.TrackID).Add(1)
 			getCounter(&p.nodePacketCounts, packet.Node).Add(1)

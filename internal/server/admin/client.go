@@ -89,6 +89,13 @@ func attemptCall[T any](ctx context.Context, client Client, call Call, precondit
 	return output, response.Header.Get(preconditionHeader), &refusal
 }
 
+// PartialListError accompanies the items of a list if some cells have not answered.
+type PartialListError struct{ Cells []string }
+
+func (e *PartialListError) Error() string {
+	return fmt.Sprintf("list omits the cells %q, which have not answered", e.Cells)
+}
+
 // ListAll returns the items of every page of the list at path.
 func ListAll[T any](ctx context.Context, client Client, path ...string) ([]T, error) {
 	return ListMatching[T](ctx, client, nil, path...)
@@ -98,10 +105,14 @@ func ListAll[T any](ctx context.Context, client Client, path ...string) ([]T, er
 func ListMatching[T any](ctx context.Context, client Client, filter url.Values, path ...string) ([]T, error) {
 	items, query := []T{}, url.Values{"limit": {strconv.Itoa(maxPageSize)}}
 	maps.Copy(query, filter)
+	var partial error
 	for {
 		page, err := SendCall[Page[T]](ctx, client, Call{Method: http.MethodGet, Path: path, Query: query})
+		if len(page.UnavailableCells) > 0 {
+			partial = &PartialListError{Cells: page.UnavailableCells}
+		}
 		if items = append(items, page.Items...); err != nil || page.Next == "" {
-			return items, err
+			return items, cmp.Or(err, partial)
 		}
 		query.Set("after", page.Next)
 	}

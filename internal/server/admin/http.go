@@ -47,7 +47,7 @@ func getStatus(code protocol.ErrorCode) int {
 		return http.StatusInsufficientStorage
 	case CodeNotFound, protocol.CodeParticipantNotFound:
 		return http.StatusNotFound
-	case CodeNoTarget, CodeSuperseded, CodeAmbiguousNode, CodeOldNodes, room.CodeTooManyRestrictions, protocol.CodeNotFinalized, protocol.CodeHistoryFull:
+	case CodeCellConflict, CodeNoTarget, CodeSuperseded, CodeAmbiguousNode, CodeOldNodes, room.CodeTooManyRestrictions, protocol.CodeNotFinalized, protocol.CodeHistoryFull:
 		return http.StatusConflict
 	case room.CodeIdempotencyKeyReused:
 		return http.StatusUnprocessableEntity
@@ -141,14 +141,14 @@ func validateRequest(request *http.Request) error {
 	if err != nil {
 		return protocol.Errorf(CodeInvalidRequest, "%v", err)
 	}
-	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages", "attributes", "groups"}, resource) || request.Method == http.MethodGet {
+	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages", "attributes", "groups", "{cell}"}, resource) || request.Method == http.MethodGet {
 		err = decodeOptionalBody(request, &struct{}{})
 	}
 	return cmp.Or(validatePath(request), err)
 }
 
 func validatePath(request *http.Request) error {
-	for _, parameter := range []string{"room", "identity", "node"} {
+	for _, parameter := range []string{"room", "identity", "node", "cell"} {
 		if value := request.PathValue(parameter); value != "" {
 			if err := protocol.ValidateName(parameter, value); err != nil {
 				return protocol.Errorf(CodeInvalidRequest, "%v", err)

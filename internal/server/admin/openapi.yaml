@@ -327,6 +327,45 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Node"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/cells:
+    get:
+      operationId: listCells
+      summary: List the cells, in the order in which they were added. A plain cluster has none.
+      responses:
+        "200": {$ref: "#/components/responses/Cells"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cells/{cell}:
+    put:
+      operationId: setCell
+      summary: Add a cell, or change its weight or its addresses. A weight of 0 retires it. A refusal is 409 cell_conflict.
+      parameters: [{$ref: "#/components/parameters/cell"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/CellRequest"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Cells"}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: removeCell
+      summary: Take a retired cell off the map, if it has no room and no undelivered webhook.
+      parameters: [{$ref: "#/components/parameters/cell"}]
+      responses:
+        "200": {$ref: "#/components/responses/Cells"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cells/{cell}/init:
+    post:
+      operationId: initializeCell
+      summary: Make this cluster the first cell.
+      parameters: [{$ref: "#/components/parameters/cell"}]
+      responses:
+        "200": {$ref: "#/components/responses/Cells"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cells/{cell}/force-remove:
+    post:
+      operationId: forceRemoveCell
+      summary: State that a cell has stopped for good. Its rooms start again in the others, without their restrictions.
+      parameters: [{$ref: "#/components/parameters/cell"}]
+      responses:
+        "200": {$ref: "#/components/responses/Cells"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/upgrade:
     get:
       operationId: getUpgrade
@@ -350,6 +389,7 @@ components:
     room: {name: room, in: path, required: true, schema: {type: string}}
     identity: {name: identity, in: path, required: true, schema: {type: string}}
     node: {name: node, in: path, required: true, schema: {type: string}, description: A name. A listed node's incarnation works too.}
+    cell: {name: cell, in: path, required: true, schema: {type: string}}
     limit: {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
     after: {name: after, in: query, schema: {type: string}, description: The `next` of the previous page.}
     precondition:
@@ -368,6 +408,9 @@ components:
       description: The state of the upgrade.
       content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
     Room: {description: The room., content: {application/json: {schema: {$ref: "#/components/schemas/Room"}}}}
+    Cells:
+      description: The cells. A change is answered once all have settled it, or after 5 s.
+      content: {application/json: {schema: {type: object, required: [items], properties: {items: {type: array, items: {$ref: "#/components/schemas/Cell"}}}}}}
     Participant: {description: The participant., content: {application/json: {schema: {$ref: "#/components/schemas/Participant"}}}}
     Node: {description: The node., content: {application/json: {schema: {$ref: "#/components/schemas/Node"}}}}
     ModerationResult: {description: The command is saved and enforced., content: {application/json: {schema: {$ref: "#/components/schemas/ModerationResult"}}}}
@@ -380,6 +423,21 @@ components:
       properties:
         finalized: {type: boolean}
         old_nodes: {type: array, items: {type: string}, description: Names of the nodes that run the previous release.}
+    Cell:
+      type: object
+      required: [name, weight, node_count, map_version, settled]
+      properties:
+        name: {type: string}
+        weight: {type: integer, description: Its share of the new rooms.}
+        node_count: {type: integer}
+        map_version: {type: integer}
+        settled: {type: boolean, description: It can create all of the rooms that this version gives it.}
+        error: {type: string, description: Why it has not answered. The three fields above are then from its last answer.}
+    CellRequest:
+      type: object
+      properties:
+        peer_url: {type: string, description: The advertise-peer-url of any of its nodes. A new cell needs it.}
+        weight: {type: integer, minimum: 0, maximum: 100, description: "Default: the current one, or 10."}
     TrackKind: {type: string, enum: [audio, video, screen, screen_audio]}
     Track:
       type: object
@@ -462,6 +520,7 @@ components:
       required: [name, instance, node, epoch, claim_reason, sequence, participant_count, recording, recording_requested]
       properties:
         name: {type: string}
+        cell: {type: string, description: Absent in a plain cluster.}
         instance: {type: integer, format: int64, description: Distinguishes rooms that had the same name at different times.}
         node: {type: string, description: "The owner, or empty if the room is idle and has been released."}
         epoch: {type: integer, format: int64, description: Rises with every change of owner.}
@@ -566,6 +625,7 @@ components:
         host: {type: string}
         zone: {type: string, description: Empty unless it is configured.}
         region: {type: string, description: Empty unless it is configured.}
+        cell: {type: string, description: Absent in a plain cluster.}
         draining: {type: boolean}
         overloaded: {type: boolean}
         stalling: {type: boolean, description: "It has recently stopped running several times, or has work that is stuck."}
@@ -593,7 +653,7 @@ components:
       properties:
         code:
           type: string
-          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed, not_finalized, message_too_large, rate_limited, history_full, store_full, invalid_sequence, attributes_too_large, participant_not_found, assignment_too_large]
+          enum: [invalid_request, not_found, no_target, superseded, ambiguous_node, cell_conflict, old_nodes, too_many_restrictions, idempotency_key_reused, unreadable_room, precondition_required, retry, unconfirmed, not_finalized, message_too_large, rate_limited, history_full, store_full, invalid_sequence, attributes_too_large, participant_not_found, assignment_too_large]
         message: {type: string}
         retry_after_ms: {type: integer, description: Only the signaling protocol sets this field.}
     RoomPage:
@@ -601,6 +661,7 @@ components:
       required: [items]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Room"}}
+        unavailable_cells: {type: array, items: {type: string}, description: The cells that have not answered. Their items are missing.}
         next: {type: string, description: Absent on the last page.}
     ParticipantPage:
       type: object
@@ -625,10 +686,12 @@ components:
       required: [items]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/PendingRecording"}}
+        unavailable_cells: {type: array, items: {type: string}, description: The cells that have not answered. Their items are missing.}
         next: {type: string, description: Absent on the last page.}
     NodePage:
       type: object
       required: [items]
       properties:
         items: {type: array, items: {$ref: "#/components/schemas/Node"}}
+        unavailable_cells: {type: array, items: {type: string}, description: The cells that have not answered. Their items are missing.}
         next: {type: string, description: Absent on the last page.}

@@ -20,6 +20,8 @@ type Page[T any] struct {
 	Items []T `json:"items"`
 	// Next is the after parameter of the next page, or empty on the last one.
 	Next string `json:"next,omitempty"`
+	// UnavailableCells have not answered, so their items are missing.
+	UnavailableCells []string `json:"unavailable_cells,omitempty"`
 }
 
 // selectPage returns the items that the request's after and limit parameters select, sorted by key.

@@ -42,6 +42,7 @@ func (s *Server) listRooms(request *http.Request) (any, error) {
 			defer s.listReads.Release(1)
 			state, err := s.readState(ctx, ownership)
 			rooms[index] = describeRoom(ownership, state)
+			rooms[index].Cell = s.cellName
 			if err != nil && classifyError(err).Code == CodeUnreadableRoom {
 				rooms[index].Unreadable = true
 				return nil
@@ -54,7 +55,9 @@ func (s *Server) listRooms(request *http.Request) (any, error) {
 
 func (s *Server) getRoom(request *http.Request) (any, error) {
 	ownership, state, err := s.readRoom(request)
-	return describeRoom(ownership, state), err
+	described := describeRoom(ownership, state)
+	described.Cell = s.cellName
+	return described, err
 }
 
 func (s *Server) listParticipants(request *http.Request) (any, error) {
@@ -89,7 +92,11 @@ func (s *Server) listNodes(request *http.Request) (any, error) {
 	// A name precedes its own keys, but a page after that name must not repeat it.
 	nodes, after := describeNodes(records), request.URL.Query().Get("after")
 	maps.DeleteFunc(nodes, func(_ string, node Node) bool { return node.Name == after })
-	return selectPage(request, nodes)
+	page, err := selectPage(request, nodes)
+	for index := range page.Items {
+		page.Items[index].Cell = s.cellName
+	}
+	return page, err
 }
 
 func (s *Server) getNode(request *http.Request) (any, error) {
@@ -97,7 +104,9 @@ func (s *Server) getNode(request *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return selectNode(request.PathValue("node"), records)
+	described, err := selectNode(request.PathValue("node"), records)
+	described.Cell = s.cellName
+	return described, err
 }
 
 // selectNode returns the one node whose name or incarnation is name.

@@ -18,6 +18,7 @@ type Room struct {
 	Node        string            `json:"node"`
 	Epoch       int64             `json:"epoch"`
 	ClaimReason store.ClaimReason `json:"claim_reason"`
+	Cell        string            `json:"cell,omitempty"`
 	// HomeRegion is the region in which the room runs whenever that is possible.
 	HomeRegion string `json:"home_region,omitempty"`
 	Sequence   uint64 `json:"sequence"`
@@ -59,6 +60,7 @@ type Node struct {
 	Host       string `json:"host"`
 	Zone       string `json:"zone"`
 	Region     string `json:"region"`
+	Cell       string `json:"cell,omitempty"`
 	Draining   bool   `json:"draining"`
 	Overloaded bool   `json:"overloaded"`
 	Stalling   bool   `json:"stalling"`

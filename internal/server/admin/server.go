@@ -57,6 +57,9 @@ type Server struct {
 	records  *sharedRead
 	// listReads limits the logs that all pages of rooms read at a time.
 	listReads *semaphore.Weighted
+	cells     Cells
+	// cellName is empty in a node that belongs to no cell.
+	cellName string
 }
 
 // handler returns the body of a 200 response, or an error for writeError.
@@ -77,7 +80,7 @@ func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomNam
 	s := &Server{store: roomStore, peers: peers, openRoom: openRoom, mux: http.NewServeMux()}
 	s.records, s.listReads = newSharedRead(), semaphore.NewWeighted(maxConcurrentReads)
 	for pattern, handle := range s.listRoutes() {
-		s.mux.Handle(pattern, bearer.RequireToken(tokens, s.applyPrecondition(handle)))
+		s.mux.Handle(pattern, bearer.RequireToken(tokens, s.forwardToCell(s.applyPrecondition(handle))))
 	}
 	s.mux.HandleFunc("GET /v1/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "application/yaml")
@@ -88,7 +91,7 @@ func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomNam
 
 func (s *Server) listRoutes() map[string]handler {
 	return map[string]handler{
-		"GET /v1/rooms":                                       s.listRooms,
+		"GET /v1/rooms":                                       mergeCells(s, s.listRooms, listTimeout, func(r Room) string { return r.Name }),
 		"GET /v1/rooms/{room}":                                s.getRoom,
 		"POST /v1/rooms/{room}/close":                         s.newModerationHandler(room.ModerationClose),
 		"POST /v1/rooms/{room}/force-delete":                  s.forceDeleteRoom,
@@ -111,14 +114,19 @@ func (s *Server) listRoutes() map[string]handler {
 		"PATCH /v1/rooms/{room}/groups":                       s.newGroupsHandler(room.ModerationUpdateGroups),
 		"PUT /v1/rooms/{room}/recording":                      s.newRecordingHandler(room.ModerationStartRecording),
 		"DELETE /v1/rooms/{room}/recording":                   s.newRecordingHandler(room.ModerationStopRecording),
-		"GET /v1/pending-recordings":                          s.listPendingRecordings,
-		"GET /v1/nodes":                                       s.listNodes,
+		"GET /v1/pending-recordings":                          mergeCells(s, s.listPendingRecordings, recordingListTimeout, func(p PendingRecording) string { return p.Room }),
+		"GET /v1/nodes":                                       mergeCells(s, s.listNodes, listTimeout, func(n Node) string { return getNodeKey(n.Node) }),
 		"GET /v1/nodes/{node}":                                s.getNode,
 		"DELETE /v1/nodes/{node}":                             s.removeNode,
 		"PUT /v1/nodes/{node}/drain":                          s.newDrainHandler(true),
 		"DELETE /v1/nodes/{node}/drain":                       s.newDrainHandler(false),
 		"GET /v1/upgrade":                                     s.getUpgrade,
 		"POST /v1/upgrade/finalize":                           s.finalizeUpgrade,
+		"GET /v1/cells":                                       s.listCells,
+		"PUT /v1/cells/{cell}":                                s.setCell,
+		"DELETE /v1/cells/{cell}":                             s.newCellRemovalHandler(false),
+		"POST /v1/cells/{cell}/init":                          s.initializeCell,
+		"POST /v1/cells/{cell}/force-remove":                  s.newCellRemovalHandler(true),
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/cell"
 	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
@@ -19,7 +20,10 @@ var metricName = regexp.MustCompile(`\b(rsfu|process)_\w+`)
 
 func newMetrics() *Metrics {
 	return New(func() Snapshot {
-		return Snapshot{CertificateExpiries: map[string]time.Time{"host": {}}, RemoteRegions: []placement.Region{{Name: "west", RoundTrip: time.Millisecond}}}
+		return Snapshot{
+			CertificateExpiries: map[string]time.Time{"host": {}}, RemoteRegions: []placement.Region{{Name: "west", RoundTrip: time.Millisecond}},
+			Cell: cell.State{Name: "first"},
+		}
 	})
 }
 

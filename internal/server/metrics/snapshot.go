@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wovenleaf/rsfu/internal/cell"
 	"github.com/wovenleaf/rsfu/internal/cluster"
 	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/forward"
@@ -18,6 +19,8 @@ import (
 // Snapshot holds the values that other packages count themselves.
 type Snapshot struct {
 	Version, Host, Zone, Region      string
+	Cell                             cell.State
+	UnreachableCellCount             int
 	RemoteRegions                    []placement.Region
 	Status                           cluster.Status
 	DroppedLogLineCount              uint64
@@ -40,6 +43,7 @@ func (takeSnapshot snapshotCollector) Collect(output chan<- prometheus.Metric) {
 	snapshot := takeSnapshot()
 	sink(output).addNode(snapshot)
 	sink(output).addRegions(snapshot.RemoteRegions)
+	sink(output).addCell(snapshot)
 	sink(output).addSignaling(snapshot)
 	sink(output).addMedia(snapshot.Media)
 	sink(output).addMirror(snapshot.Mirror)
@@ -47,6 +51,14 @@ func (takeSnapshot snapshotCollector) Collect(output chan<- prometheus.Metric) {
 
 // sink receives samples. The labels of its methods alternate between names and values.
 type sink chan<- prometheus.Metric
+
+func (s sink) addCell(snapshot Snapshot) {
+	if snapshot.Cell.Name != "" {
+		s.addGauge("rsfu_cell_map_version", "Version of the map of cells, or 0 without one.", int64(snapshot.Cell.GetMap().GetVersion()))
+		s.addGauge("rsfu_cell_settled", "1 if this node's cell can create all of the rooms that this version gives it.", encodeBool(snapshot.Cell.IsSettled()))
+		s.addGauge("rsfu_unreachable_cells", "Other cells that have not answered for 10 s, or whose map conflicts.", int64(snapshot.UnreachableCellCount))
+	}
+}
 
 func (s sink) addNode(snapshot Snapshot) {
 	status := snapshot.Status

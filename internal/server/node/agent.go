@@ -19,7 +19,10 @@ func (n *node) sendToAgent(input cluster.Input) {
 }
 
 func (n *node) watchStore() {
-	n.checkStoreError(n.store.Watch(n.ctx, func(update store.Update) { n.sendToAgent(cluster.DecodeWatchUpdate(update)) }))
+	n.checkStoreError(n.store.Watch(n.ctx, func(update store.Update) {
+		n.cells.RecordUpdate(update)
+		n.sendToAgent(cluster.DecodeWatchUpdate(update))
+	}))
 }
 
 // runAgent drives the cluster.Agent until the incarnation ends or the drain, which starts when

@@ -38,8 +38,8 @@ type Config struct {
 	Name string
 	// Host and Zone are the failure domains of the node. Host defaults to the name of the machine.
 	Host, Zone string
-	// Region may be empty.
-	Region string
+	// Region and Cell may be empty.
+	Region, Cell string
 	// ListenAddress serves clients. AdvertisedURL is where they reach it, by default at that address.
 	ListenAddress netip.AddrPort
 	AdvertisedURL string
@@ -91,7 +91,7 @@ func (c *Config) resolve() error {
 }
 
 func (c *Config) resolveDomains() error {
-	for _, setting := range [][2]string{{"host", c.Host}, {"zone", c.Zone}, {"region", c.Region}} {
+	for _, setting := range [][2]string{{"host", c.Host}, {"zone", c.Zone}, {"region", c.Region}, {"cell", c.Cell}} {
 		if name, value := setting[0], setting[1]; value != "" && !namePattern.MatchString(value) {
 			return fmt.Errorf("%s %q does not match %s", name, value, namePattern)
 		}

@@ -70,7 +70,7 @@ func (n *node) servePorts(ports ports) (stop func(), err error) {
 	peerHandler, err := peer.NewHandler(n.config.Key, n.self.Incarnation, string(n.storeID), peer.Services{
 		ReceiveMirror: n.getMirrorReceiver(),
 		Deliver:       n.sendToAgent, AnswerProbe: n.relay.answerProbe, GetStatus: n.getStatus, Execute: n.executeCommand,
-		ServeTunnel: n.signaling.ServeTunnel, ServeMediaStream: n.engine.ServeRelayStream,
+		ServeTunnel: n.signaling.ServeTunnel, ServeMediaStream: n.engine.ServeRelayStream, ServeCell: n.cells.ServeHTTP,
 	})
 	if err != nil {
 		return nil, err
@@ -119,8 +119,11 @@ func (n *node) newAdminHandler() (http.Handler, error) {
 	if err != nil {
 		return nil, err
 	}
+	api.SetCells(n.cells)
+	guardedAPI := admin.RefuseQueuedWrites(n.ctx, api)
+	n.cells.SetAdminHandler(guardedAPI)
 	mux := http.NewServeMux()
-	mux.Handle("/v1/", admin.RefuseQueuedWrites(n.ctx, api))
+	mux.Handle("/v1/", guardedAPI)
 	mux.Handle("/", monitoring)
 	return mux, nil
 }

@@ -31,6 +31,7 @@ func (n *node) takeSnapshot() metrics.Snapshot {
 	return metrics.Snapshot{
 		Mirror:  n.engine.GetMirrorCounts(),
 		Version: version.Get(), Host: n.config.Host, Zone: n.config.Zone, Region: n.config.Region, RemoteRegions: n.regions.getRegions(),
+		Cell: n.cells.GetState(), UnreachableCellCount: n.cells.CountUnreachableCells(),
 		Status: *n.agentStatus.Load(), DroppedLogLineCount: n.config.GetDroppedLogLineCount(),
 		Signaling: n.signaling.Stats(), TCPAdmission: tcp, WebSocketAdmission: webSocket, Media: n.engine.Stats(), Peer: n.peers.Stats(),
 		FailedReloadCount: n.credentials.files.FailedCount(), CertificateExpiries: n.credentials.getCertificateExpiries(),

@@ -20,6 +20,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/platform/gcpolicy"
 	"github.com/wovenleaf/rsfu/internal/platform/tlsgate"
 	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
+	"github.com/wovenleaf/rsfu/internal/server/cells"
 	"github.com/wovenleaf/rsfu/internal/server/checkpoint"
 	"github.com/wovenleaf/rsfu/internal/server/heartbeat"
 	"github.com/wovenleaf/rsfu/internal/server/metrics"
@@ -44,6 +45,7 @@ type node struct {
 	logger      *slog.Logger
 	store       store.Store
 	storeID     signaling.StoreID
+	cells       *cells.Service
 	engine      *forward.Engine
 	signaling   *signaling.Server
 	peers       *peer.Client
@@ -132,7 +134,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 		return err
 	}
 
-	n, err := newNode(config, credentials, etcd, engine)
+	n, err := newNode(ctx, config, credentials, etcd, engine)
 	if err != nil {
 		return err
 	}
@@ -156,6 +158,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	go n.checkpoints.Run(n.ctx, etcd)
 	n.startBacklog(etcd.GetBacklog())
 	n.tasks.Go(n.watchStore)
+	n.tasks.Go(func() { n.cells.Run(n.ctx) })
 	n.tasks.Go(n.runWatchdog)
 	n.tasks.Go(n.sampleUsage)
 	n.heartbeats.ReportLateness, n.heartbeats.CountMediaPackets = n.reportLateness, n.countMediaPackets
@@ -172,7 +175,7 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	return context.Cause(n.ctx)
 }
 
-func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store, engine *forward.Engine) (n *node, err error) {
+func newNode(ctx context.Context, config Config, credentials *credentials, roomStore *etcdstore.Store, engine *forward.Engine) (n *node, err error) {
 	n = &node{
 		config: config, logger: config.Logger, credentials: credentials, engine: engine,
 		self: store.Node{
@@ -193,17 +196,22 @@ func newNode(config Config, credentials *credentials, roomStore *etcdstore.Store
 	if n.relay, err = newRelayDriver(n); err != nil {
 		return nil, err
 	}
-	n.signaling = signaling.NewServer(signaling.Config{
+	signalingConfig := signaling.Config{
 		StoreID: n.storeID, RecordMessage: n.relay.recordMessage,
 		VerifyToken: refuseEarlierTokens(roomStore.GetStartTime(), roomStore.GetLossTime, credentials.verifyToken), Route: n.sendToAgent, Logger: n.logger,
 		AllowedOrigins: config.AllowedOrigins, TrustedProxies: config.TrustedProxies, Limits: signaling.DefaultLimits,
-	})
+	}
 	if n.webhooks, err = webhook.NewSender(config.WebhookURL, config.Key); err != nil {
 		return nil, err
 	}
-	n.peers, err = peer.NewClient(config.Key, config.Name, string(n.storeID), credentials.dialTLS)
-	n.mirrors = peer.NewMirrorSender(n.ctx, n.peers)
-	return n, err
+	if n.peers, err = peer.NewClient(config.Key, config.Name, string(n.storeID), credentials.dialTLS); err != nil {
+		return nil, err
+	}
+	if err := n.joinCell(ctx, roomStore, &signalingConfig); err != nil {
+		return nil, err
+	}
+	n.signaling, n.mirrors = signaling.NewServer(signalingConfig), peer.NewMirrorSender(n.ctx, n.peers)
+	return n, nil
 }
 
 // shutDown stops the rooms that remain, and removes the lease so that they can be claimed at once.

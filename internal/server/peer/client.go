@@ -131,6 +131,12 @@ func (c *Client) GetStatus(ctx context.Context, peerURL string, status any) erro
 	return err
 }
 
+// CallCell calls Services.ServeCell of the node at peerURL.
+func (c *Client) CallCell(ctx context.Context, timeout time.Duration, peerURL string, input, output any) error {
+	_, err := c.call(ctx, timeout, http.MethodPost, peerURL, cellPath, input, output)
+	return err
+}
+
 // CheckKey returns nil if the incarnation target accepts the caller's key, and ErrKeyRefused if the process at its address does not.
 func (c *Client) CheckKey(ctx context.Context, target store.Node) error {
 	incarnation, err := c.call(ctx, c.timeout, http.MethodGet, target.PeerURL, statusPath, nil, nil)
@@ -146,7 +152,7 @@ func (c *Client) selectPool(path string) *http.Client {
 		return c.feeds
 	case mirrorPath:
 		return c.mirrors
-	case commandPath, statusPath:
+	case commandPath, statusPath, cellPath:
 		return c.admin
 	default:
 		return c.control

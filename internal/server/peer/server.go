@@ -22,6 +22,7 @@ const (
 	handoverPath = "/v1/handover"
 	waitingPath  = "/v1/waiting"
 	statusPath   = "/status"
+	cellPath     = "/v1/cell"
 	// tokenPurpose derives the bearer token from the cluster's key.
 	tokenPurpose = "peer"
 	// incarnationHeader names the incarnation that wrote a response.
@@ -46,6 +47,8 @@ type Services struct {
 	// ServeTunnel and ServeMediaStream return when they have finished with their stream.
 	ServeTunnel      func(stream net.Conn)
 	ServeMediaStream func(stream net.Conn, relayURL string, client netip.AddrPort)
+	// ServeCell gets the calls of other cells, which have other stores.
+	ServeCell http.HandlerFunc
 }
 
 // NewHandler returns the peer API of incarnation, which uses the store storeID.
@@ -73,6 +76,9 @@ func NewHandler(key auth.Key, incarnation, storeID string, services Services) (h
 	messages.Handle(mirrorPath, services.ReceiveMirror)
 	mux := http.NewServeMux()
 	mux.Handle("POST /", requireStore(storeID, messages))
+	if services.ServeCell != nil {
+		mux.Handle("POST "+cellPath, services.ServeCell)
+	}
 	mux.HandleFunc("GET "+statusPath, func(response http.ResponseWriter, _ *http.Request) {
 		writeJSON(response, services.GetStatus())
 	})

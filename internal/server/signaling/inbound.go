@@ -45,6 +45,11 @@ func (s *Server) readMessages(id replica.ConnectionID, connection *connection) {
 		connection.socket.failConnection(framingError)
 		return
 	}
+	if redirect, isRedirect := errors.AsType[redirectError](err); isRedirect {
+		s.Send(replica.Send{Connection: id, Message: protocol.ServerMessage{Redirect: &protocol.Redirect{Node: redirect.node}}})
+		connection.socket.discardUntilClose()
+		return
+	}
 	refusal, isRefusal := errors.AsType[*protocol.Error](err)
 	switch {
 	case !isRefusal:
@@ -86,17 +91,32 @@ func (s *Server) readHello(id replica.ConnectionID, connection *connection) (clu
 	if message.Hello == nil {
 		return cluster.Route{}, protocol.Errorf(protocol.CodeInvalidMessage, "first message must be a hello")
 	}
-	if err := s.config.StoreID.checkHello(message.Hello); err != nil {
-		return cluster.Route{}, err
-	}
 	connection.chargeDelivery(byteCount)
-	attach := replica.Attach{Connection: id, Hello: *message.Hello, Tunnel: connection.tunnel}
-	if resume := message.Hello.Resume; resume != nil {
+	route, err := s.buildRoute(replica.Attach{Connection: id, Hello: *message.Hello, Tunnel: connection.tunnel}, connection.acceptedAt)
+	if err == nil && s.config.Redirect != nil {
+		var target *protocol.Node
+		if target, err = s.config.Redirect(route); target != nil {
+			err = redirectError{*target}
+		}
+	}
+	if err == nil {
+		err = s.config.StoreID.checkHello(message.Hello)
+	}
+	return route, err
+}
+
+// redirectError ends a connection whose room is in the cell of node.
+type redirectError struct{ node protocol.Node }
+
+func (e redirectError) Error() string { return "room is in the cell of node " + e.node.Name }
+
+func (s *Server) buildRoute(attach replica.Attach, acceptedAt time.Time) (_ cluster.Route, err error) {
+	if resume := attach.Hello.Resume; resume != nil {
 		return cluster.Route{Room: resume.Room, Attach: attach}, nil
 	}
-	attach.AcceptedAt = connection.acceptedAt
+	attach.AcceptedAt = acceptedAt
 	// An expired token may belong to a join that has committed. Only the room's owner can tell.
-	attach.Claims, err = s.config.VerifyToken(message.Hello.Join.Token, time.Now())
+	attach.Claims, err = s.config.VerifyToken(attach.Hello.Join.Token, time.Now())
 	if err != nil && !errors.Is(err, auth.ErrTokenExpired) {
 		return cluster.Route{}, protocol.Errorf(protocol.CodeInvalidToken, "%v", err)
 	}

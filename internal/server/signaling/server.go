@@ -32,6 +32,8 @@ type Config struct {
 	// Route receives each Hello as a cluster.Route, and the close of a connection that is not bound
 	// yet as a cluster.Disconnect.
 	Route func(cluster.Input)
+	// Redirect, if set, sees each Hello first. It returns a node of another cell for the client, or a *protocol.Error, or neither.
+	Redirect func(cluster.Route) (*protocol.Node, error)
 	// RecordMessage, if set, gets the session of each client message. It must not block.
 	RecordMessage func(hash room.SecretHash, isTunneled bool)
 	// AllowedOrigins may connect. So may a client that sends no Origin header, which is not a browser.

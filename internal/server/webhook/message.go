@@ -22,6 +22,7 @@ type Data struct {
 	RoomInstance int64  `json:"room_instance"`
 	Number       uint64 `json:"number"`
 	Sequence     uint64 `json:"sequence"`
+	Cell         string `json:"cell,omitempty"`
 	// Losses is set in a WebhooksLost message.
 	Losses []Loss `json:"losses,omitempty"`
 

@@ -41,6 +41,9 @@ func DeriveSecret(key auth.Key) (string, error) {
 
 // Sender posts signed messages to one URL. It is safe for concurrent use.
 type Sender struct {
+	// Cell, if it is set before the first message, becomes the Data.Cell of each.
+	Cell string
+
 	url     string
 	signers []*standardwebhooks.Webhook
 	client  *http.Client
@@ -130,6 +133,7 @@ func (s *Sender) IsReceiverWorking() bool {
 }
 
 func (s *Sender) buildRequest(ctx context.Context, message Message, now time.Time) (*http.Request, error) {
+	message.Data.Cell = s.Cell
 	body, err := json.Marshal(message)
 	if err != nil {
 		return nil, err

@@ -35,6 +35,9 @@ func (s *Store) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult
 	write := transaction{
 		conditions: []clientv3.Cmp{requireRevision(keys.owner, "=", claim.PreviousEpoch)},
 	}
+	if claim.PreviousEpoch == 0 {
+		write.conditions = append(write.conditions, requireCreation(claim.Room, claim.Guard)...)
+	}
 	if claim.Lapse != nil {
 		write.conditions = append(write.conditions, requireLapse(*claim.Lapse))
 	}

@@ -42,7 +42,10 @@ type clusterStatus struct {
 }
 
 func (s *Server) handleCluster(response http.ResponseWriter, _ *http.Request) {
-	status := clusterStatus{Nodes: []nodeStatus{}, Rooms: s.rooms.listRooms()}
+	status := clusterStatus{Nodes: []nodeStatus{}, Rooms: []roomStatus{}}
+	for index := range s.rooms {
+		status.Rooms = append(status.Rooms, s.rooms[index].listRooms()...)
+	}
 	for _, node := range s.config.Nodes {
 		status.Nodes = append(status.Nodes, nodeStatus{Name: node.Name, State: describeState(node.Process)})
 	}

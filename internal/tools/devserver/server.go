@@ -37,15 +37,19 @@ type Config struct {
 	Nodes []Node
 	// Region, if set, is where the classroom's rooms run.
 	Region string
-	// WatchStore is store.Store.Watch.
-	WatchStore func(ctx context.Context, handle func(store.Update)) error
+	// Watches has one element for each cell.
+	Watches []Watch
 }
+
+// Watch is store.Store.Watch.
+type Watch func(ctx context.Context, handle func(store.Update)) error
 
 // Server is the classroom's HTTP server.
 type Server struct {
 	config   Config
 	listener *net.TCPListener
-	rooms    roomList
+	// rooms has the order of Config.Watches.
+	rooms []roomList
 }
 
 // Listen binds port on loopback, or a free port if it is 0. Serve releases it.
@@ -54,7 +58,7 @@ func Listen(port int, config Config) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bind the classroom to port %d: %w", port, err)
 	}
-	return &Server{config: config, listener: listener}, nil
+	return &Server{config: config, listener: listener, rooms: make([]roomList, len(config.Watches))}, nil
 }
 
 // URL returns the address of the classroom page.
@@ -67,7 +71,9 @@ func (s *Server) Serve(ctx context.Context) error {
 	server := &http.Server{Handler: s.newHandler(), ReadHeaderTimeout: readHeaderTimeout}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(s.listener) })
-	group.Go(func() error { return s.config.WatchStore(groupContext, s.rooms.applyUpdate) })
+	for index, watch := range s.config.Watches {
+		group.Go(func() error { return watch(groupContext, s.rooms[index].applyUpdate) })
+	}
 	<-groupContext.Done()
 	if err := errors.Join(server.Close(), group.Wait()); ctx.Err() == nil {
 		return err

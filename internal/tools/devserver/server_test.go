@@ -39,7 +39,7 @@ func startServer(t *testing.T) *fixture {
 	server, err := devserver.Listen(0, devserver.Config{
 		Key:   auth.GenerateKey(),
 		Nodes: []devserver.Node{{Name: "node-0", URL: "ws://node-0", Process: &f.process}},
-		WatchStore: func(ctx context.Context, handle func(store.Update)) error {
+		Watches: []devserver.Watch{func(ctx context.Context, handle func(store.Update)) error {
 			algebra := store.Ownership{Room: "algebra", Epoch: 7, Reason: "create"}
 			algebra.Owner.Name = "node-0"
 			handle(store.Update{Reset: true, Ownerships: []store.Ownership{algebra, {Room: "biology", Epoch: 8}}})
@@ -47,7 +47,7 @@ func startServer(t *testing.T) *fixture {
 			close(watched)
 			<-ctx.Done()
 			return ctx.Err()
-		},
+		}},
 	})
 	require.NoError(t, err)
 	go func() { served <- server.Serve(t.Context()) }()

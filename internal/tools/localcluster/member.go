@@ -22,13 +22,15 @@ type Member struct {
 	PeerAddress   string
 	DataDirectory string
 
-	cluster *Cluster
+	cluster   *Cluster
+	cellIndex int
 }
 
 func (c *Cluster) createMembers(addresses []listenAddresses) (err error) {
 	if c.memberSecurity, err = member.LoadSecurity(c.config.MemberTLSDirectory); err != nil {
 		return err
 	}
+	c.memberLists = make([][]string, c.config.Cells.CountStores())
 	names := make([]string, len(addresses))
 	proxies := make([][]netem.ProxyConfig, len(addresses))
 	for i := range addresses {
@@ -42,11 +44,13 @@ func (c *Cluster) createMembers(addresses []listenAddresses) (err error) {
 		if address, proxies[i], err = c.network.routeMember(c.config.Regions.GetMemberRegion(i), address); err != nil {
 			return err
 		}
-		c.memberList = append(c.memberList, names[i]+"="+address)
+		cellIndex := c.config.Cells.GetMemberCell(i, len(addresses))
+		c.memberLists[cellIndex] = append(c.memberLists[cellIndex], names[i]+"="+address)
 	}
 	for i, name := range names {
-		c.Members = append(c.Members, c.newMember(name, name, addresses[i], c.memberList))
-		c.Members[i].proxies = proxies[i]
+		cellIndex := c.config.Cells.GetMemberCell(i, len(addresses))
+		c.Members = append(c.Members, c.newMember(name, name, addresses[i], c.memberLists[cellIndex]))
+		c.Members[i].proxies, c.Members[i].cellIndex = proxies[i], cellIndex
 	}
 	return nil
 }
@@ -73,14 +77,14 @@ func (c *Cluster) newMember(processName, memberName string, addresses listenAddr
 }
 
 // AddReplacement appends to Members, without starting it, a process that stands for a new machine for
-// one of the original members: it has that member's name, new ports and an empty disk. It must not be
+// one of the first store's original members: it has that member's name, new ports and an empty disk. It must not be
 // called concurrently with other methods.
 func (c *Cluster) AddReplacement(predecessor *Member) (*Member, error) {
 	addresses, err := c.ports.allocateAddresses(1)
 	if err != nil {
 		return nil, err
 	}
-	memberList := slices.Clone(c.memberList)
+	memberList := slices.Clone(c.memberLists[0])
 	memberList[slices.Index(c.Members, predecessor)] = predecessor.Name + "=" + addresses[0].peer
 	replacement := c.newMember(predecessor.Name+"-replacement", predecessor.Name, addresses[0], memberList)
 	c.Members = append(c.Members, replacement)
@@ -103,12 +107,12 @@ func (m *Member) isServing(ctx context.Context) bool {
 
 func (m *Member) canBecomeReady(status member.Status) bool {
 	activeCount := 0
-	for _, other := range m.cluster.Members {
+	for _, other := range m.cluster.ListCellMembers(m.cellIndex) {
 		if other.IsActive() {
 			activeCount++
 		}
 	}
-	memberCount := len(m.cluster.memberList)
+	memberCount := len(m.cluster.memberLists[m.cellIndex])
 	if memberCount > 1 && status.Phase != member.PhaseVoter {
 		// A member that may not vote yet needs a majority that excludes it.
 		activeCount--
@@ -124,7 +128,7 @@ func (m *Member) Wipe() error {
 }
 
 // FindStoreLeader waits until a majority follows a member that is neither dead nor paused, and
-// returns its index in Members.
+// returns its index in Members. With cells, it is the leader of the first one's store.
 func (c *Cluster) FindStoreLeader(ctx context.Context) (int, error) {
 	for {
 		statuses := c.fetchMemberStatuses(ctx)
@@ -147,9 +151,10 @@ func (c *Cluster) FindStoreLeader(ctx context.Context) (int, error) {
 
 // fetchMemberStatuses returns the zero status for a member that does not answer.
 func (c *Cluster) fetchMemberStatuses(ctx context.Context) []member.Status {
-	statuses := make([]member.Status, len(c.Members))
+	members := c.ListCellMembers(0)
+	statuses := make([]member.Status, len(members))
 	var requests sync.WaitGroup
-	for index, m := range c.Members {
+	for index, m := range members {
 		if m.IsActive() {
 			requests.Go(func() { statuses[index], _ = c.memberSecurity.FetchStatus(ctx, m.PeerAddress) })
 		}

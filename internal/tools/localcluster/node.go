@@ -56,6 +56,9 @@ func (c *Cluster) routeNode(index int, addresses listenAddresses) (routes nodeRo
 		return routes, fmt.Errorf("route the peer port of %s: %w", formatNodeName(index), err)
 	}
 	for memberIndex, m := range c.Members {
+		if m.cellIndex != c.config.Cells.GetNodeCell(index) {
+			continue
+		}
 		endpoint, err := router.RouteStore(index, m.Address)
 		if err == nil {
 			endpoint, err = c.network.routeStore(region, c.config.Regions.GetMemberRegion(memberIndex), endpoint)
@@ -98,6 +101,9 @@ func (c *Cluster) newNode(index int, addresses listenAddresses) (*Node, error) {
 	if c.config.ZoneCount > 0 {
 		// Unlike a flag, the variable is ignored by a release without zones.
 		process.environment = append(process.environment, fmt.Sprintf("RSFU_ZONE=zone-%d", index*c.config.ZoneCount*max(c.config.Regions.Count, 1)/c.config.NodeCount))
+	}
+	if c.config.Cells > 0 {
+		process.environment = append(process.environment, "RSFU_CELL="+layout.FormatCell(c.config.Cells.GetNodeCell(index)))
 	}
 	region := ""
 	if c.config.Regions.Count > 0 {

@@ -26,7 +26,7 @@ type cluster struct {
 func startCluster(ctx context.Context, s *scenario.Scenario, options *Options, directory string, shared *worker.SharedState) (*cluster, error) {
 	router := newRouter(s.Cluster.NodeCount, s.ExpandEvents(), shared.ClientGates[:])
 	config := localcluster.Config{
-		Binary: options.ServerBinary, Directory: directory, Router: router, Regions: s.Cluster.Regions,
+		Binary: options.ServerBinary, Directory: directory, Router: router, Regions: s.Cluster.Regions, Cells: s.Cluster.Cells,
 		NodeCount: s.Cluster.NodeCount, StoreMemberCount: s.Cluster.StoreMemberCount, NodeCoreCount: s.Cluster.NodeCoreCount, ZoneCount: s.Cluster.ZoneCount,
 	}
 	if capacity := s.Cluster.NodeCapacity; capacity != 0 {
@@ -76,7 +76,7 @@ func (c *cluster) listTargets() []*target {
 }
 
 func (c *cluster) describeTarget() worker.Target {
-	description := worker.Target{URLs: c.URLs(), KeyPath: c.KeyPath, StoreEndpoints: c.StoreEndpoints()}
+	description := worker.Target{URLs: c.URLs(), KeyPath: c.KeyPath, StoreEndpoints: c.StoreEndpoints(), MembersPerStore: len(c.ListCellMembers(0))}
 	for _, node := range c.nodes {
 		description.NodeNames = append(description.NodeNames, node.name)
 		if c.router.gates[scenario.SideClients] != nil || c.Nodes[0].Region != "" {

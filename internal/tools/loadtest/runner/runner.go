@@ -117,7 +117,7 @@ func (r *run) recordLocalCluster(ctx context.Context, directory string) (err err
 func (r *run) recordHistory(ctx context.Context, target worker.Target, resumeWindow time.Duration) (err error) {
 	directory := r.options.HistoryDirectory
 	r.settings = history.Settings{
-		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.StoreMemberCount,
+		Scenario: r.scenario.Name, Seed: r.scenario.Seed, ResumeWindow: resumeWindow, StoreMemberCount: r.scenario.Cluster.CountMembersPerStore(),
 		NodeCount: len(r.cluster.nodes), HedgesAudio: r.options.runsOwnBuild(),
 	}
 	if r.recorder, err = history.Create(directory, r.settings, &r.workers.Shared.Marks); err != nil {

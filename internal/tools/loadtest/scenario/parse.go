@@ -13,6 +13,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/layout"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -108,6 +109,7 @@ func (c *Cluster) parse(v value) {
 		optional("nodes", func(v value) { c.NodeCount = v.parseInteger(1, MaxNodes) }),
 		optional("zones", func(v value) { c.ZoneCount = v.parseInteger(1, MaxNodes) }),
 		optional("regions", c.parseRegionCount),
+		optional("cells", func(v value) { c.Cells = layout.Cells(v.parseInteger(1, MaxStoreMembers)) }),
 		optional("region_rtt", c.parseRegionRTT),
 		optional("store_members", func(v value) { c.StoreMemberCount = v.parseInteger(1, MaxStoreMembers) }),
 		optional("node_cores", func(v value) { c.NodeCoreCount = v.parseInteger(1, maxNodeCores) }),
@@ -115,6 +117,9 @@ func (c *Cluster) parse(v value) {
 		optional("fsync_delay", c.FsyncDelay.parse),
 		optional("moving_transport", func(v value) { c.MovesTransports = v.parseBool() }),
 	)
+	if err := c.Cells.Validate(c.NodeCount, c.StoreMemberCount); err != nil {
+		v.failf("%v", err)
+	}
 }
 
 func (d *FsyncDelay) parse(v value) {

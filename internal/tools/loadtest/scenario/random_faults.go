@@ -65,7 +65,7 @@ func (s *Scenario) drawInstants(event Event, random *rand.Rand) (instants []Even
 }
 
 func (c Cluster) toleratesMemberLoss() bool {
-	return c.StoreMemberCount >= 3
+	return c.CountMembersPerStore() >= 3
 }
 
 // listRecoverableActions omits the actions that would stop the only node or end the store's quorum.

@@ -18,7 +18,7 @@ const (
 	MaxParticipants = 100_000
 	MaxDuration     = 24 * time.Hour
 	MaxNodes        = 100
-	MaxStoreMembers = 7
+	MaxStoreMembers = 21
 	// MaxListItems limits each list in a file, and the events after random_faults is expanded.
 	MaxListItems = 10_000
 )
@@ -43,11 +43,17 @@ type Cluster struct {
 	// ZoneCount is 0 for nodes without a zone.
 	ZoneCount int
 	Regions   layout.Regions
+	Cells     layout.Cells
 	// NodeCoreCount and NodeCapacity are each node's GOMAXPROCS and --capacity, or 0 for the default.
 	NodeCoreCount, NodeCapacity int
 	FsyncDelay                  FsyncDelay
 	// MovesTransports gives each node --moving-transport.
 	MovesTransports bool
+}
+
+// CountMembersPerStore divides StoreMemberCount among the cells.
+func (c Cluster) CountMembersPerStore() int {
+	return c.StoreMemberCount / c.Cells.CountStores()
 }
 
 // FsyncDelay slows the store's disks. The zero value adds nothing.

@@ -1,8 +1,11 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,20 +31,20 @@ func (s *service) AuditRooms(concurrency int, _ *none) error {
 	s.observers = s.newObservers()
 	sessionContext, cancel := context.WithTimeout(context.Background(), s.settleTimeout+timeoutPerAudit*time.Duration(len(s.observers)/concurrency))
 	defer cancel()
-	var source store.Store
-	if len(s.target.StoreEndpoints) > 0 {
-		etcd, err := s.target.openStore(sessionContext)
+	var sources []store.Store
+	for endpoints := range slices.Chunk(s.target.StoreEndpoints, cmp.Or(s.target.MembersPerStore, math.MaxInt32)) {
+		etcd, err := s.target.openStore(sessionContext, endpoints)
 		if err != nil {
 			return err
 		}
 		defer etcd.Close()
-		source = etcd
+		sources = append(sources, etcd)
 	}
 
 	audits, ctx := errgroup.WithContext(context.Background())
 	audits.SetLimit(concurrency)
 	for _, observer := range s.observers {
-		audits.Go(func() error { return s.auditRoom(ctx, sessionContext, source, observer) })
+		audits.Go(func() error { return s.auditRoom(ctx, sessionContext, sources, observer) })
 	}
 	return audits.Wait()
 }
@@ -49,13 +52,13 @@ func (s *service) AuditRooms(concurrency int, _ *none) error {
 // auditRoom does nothing once ctx has ended. sessionContext limits the observer's join and leave, whose
 // failures the history records. The observer leaves, because a run can have far more rooms than the
 // cluster can hold sessions.
-func (s *service) auditRoom(ctx, sessionContext context.Context, source store.Store, observer *participant.Participant) error {
+func (s *service) auditRoom(ctx, sessionContext context.Context, sources []store.Store, observer *participant.Participant) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
 	_ = observer.Join(sessionContext)
 	observer.RecordRoster()
-	audit, err := readAudit(ctx, source, observer.Plan.Room)
+	audit, err := auditCells(ctx, sources, observer.Plan.Room)
 	if err != nil {
 		return fmt.Errorf("audit room %s: %w", observer.Plan.Room, err)
 	}
@@ -76,11 +79,23 @@ func (s *service) newObservers() (observers []*participant.Participant) {
 	return observers
 }
 
-// readAudit takes a nil source if the run has no access to the store.
-func readAudit(ctx context.Context, source store.Store, roomName string) (history.Audit, error) {
-	if source == nil {
-		return history.Audit{Skipped: true}, nil
+// auditCells takes no sources if the run has no access to the store. It fails if several of them have the room.
+func auditCells(ctx context.Context, sources []store.Store, roomName string) (history.Audit, error) {
+	found := history.Audit{Skipped: len(sources) == 0}
+	for index, source := range sources {
+		switch audit, err := readAudit(ctx, source, roomName); {
+		case err != nil:
+			return audit, err
+		case audit.Instance != 0 && found.Instance != 0:
+			return audit, fmt.Errorf("room is in the cell with index %d, and in an earlier one", index)
+		case audit.Instance != 0:
+			found = audit
+		}
 	}
+	return found, nil
+}
+
+func readAudit(ctx context.Context, source store.Store, roomName string) (history.Audit, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait.SettleTimeout)
 	defer cancel()
 	log, err := source.ReadLog(ctx, roomName)

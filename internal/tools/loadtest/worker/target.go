@@ -26,6 +26,8 @@ type Target struct {
 	CAPath string
 	// Without StoreEndpoints, the rooms are audited only by observers.
 	StoreEndpoints []string
+	// MembersPerStore, unless it is 0, divides StoreEndpoints among cells.
+	MembersPerStore int
 	// StoreTLSDirectory, if set, has the files of a node's --tls-directory.
 	StoreTLSDirectory string
 	// NodeNames gives the meaning of a scenario's node indexes.
@@ -51,15 +53,15 @@ func (t Target) CheckStore(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	etcd, err := t.openStore(ctx)
+	etcd, err := t.openStore(ctx, t.StoreEndpoints)
 	if err != nil {
 		return err
 	}
 	return etcd.Close()
 }
 
-func (t Target) openStore(ctx context.Context) (*etcdstore.Store, error) {
-	config := etcdstore.Config{Endpoints: t.StoreEndpoints, Logger: slog.New(slog.DiscardHandler)}
+func (t Target) openStore(ctx context.Context, endpoints []string) (*etcdstore.Store, error) {
+	config := etcdstore.Config{Endpoints: endpoints, Logger: slog.New(slog.DiscardHandler)}
 	if t.StoreTLSDirectory != "" {
 		host, err := certificate.LoadHost(&reload.Group{}, "store TLS directory", t.StoreTLSDirectory, "")
 		if err != nil {
@@ -69,7 +71,7 @@ func (t Target) openStore(ctx context.Context) (*etcdstore.Store, error) {
 	}
 	etcd, err := etcdstore.Open(ctx, config)
 	if err != nil {
-		return nil, fmt.Errorf("open store %s for the audit: %w", strings.Join(t.StoreEndpoints, ","), err)
+		return nil, fmt.Errorf("open store %s for the audit: %w", strings.Join(endpoints, ","), err)
 	}
 	return etcd, nil
 }

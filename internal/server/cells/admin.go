@@ -1,0 +1,192 @@
+package cells
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wovenleaf/rsfu/internal/cell"
+	"github.com/wovenleaf/rsfu/internal/server/admin"
+)
+
+// The exported methods in this file implement admin.Cells.
+
+const (
+	defaultWeight = 10
+	// maxPeerURLCount limits cell.Cell.PeerURLs, because every join reads the map.
+	maxPeerURLCount = 5
+	// A change is answered once all cells have settled it, or after settleTimeout.
+	settleTimeout      = 5 * time.Second
+	settlePollInterval = 100 * time.Millisecond
+	// forwardTimeout exceeds the time for which the receiver repeats a command.
+	forwardTimeout = 20 * time.Second
+	changeIDLength = 8
+)
+
+// ListCellNames returns the cells in the order of the map.
+func (s *Service) ListCellNames() (names []string) {
+	for _, entry := range s.GetState().GetMap().Cells {
+		names = append(names, entry.Name)
+	}
+	return names
+}
+
+// FindNodeCells returns the cells that have a node with this name or incarnation.
+func (s *Service) FindNodeCells(name string) (cellNames []string) {
+	isMatch := func(n node) bool { return n.Name == name || n.Incarnation == name }
+	if slices.ContainsFunc(s.listNodes(), isMatch) {
+		cellNames = append(cellNames, s.config.Name)
+	}
+	for _, other := range s.GetState().ListOtherCells() {
+		if slices.ContainsFunc(s.copyContact(other.StoreID).status.Nodes, isMatch) {
+			cellNames = append(cellNames, other.Name)
+		}
+	}
+	return cellNames
+}
+
+// Forward makes one attempt.
+func (s *Service) Forward(ctx context.Context, cellName string, request admin.ForwardedRequest) (admin.ForwardedResponse, error) {
+	target, err := s.findCell(cellName)
+	if err != nil {
+		return admin.ForwardedResponse{}, err
+	}
+	answered, err := s.sendToCell(ctx, forwardTimeout, target, message{Admin: &request})
+	return answered.Admin, err
+}
+
+// ListCells asks every other cell for its status.
+func (s *Service) ListCells(ctx context.Context) []admin.Cell {
+	s.exchangeWithAll(ctx)
+	described := []admin.Cell{}
+	for _, entry := range s.GetState().GetMap().Cells {
+		known := contact{status: s.getStatus()}
+		if entry.Name != s.config.Name {
+			known = s.copyContact(entry.StoreID)
+		}
+		item := admin.Cell{
+			Name: entry.Name, Weight: entry.Weight, NodeCount: len(listPeerURLs(known.status.Nodes)),
+			MapVersion: known.status.Map.GetVersion(), IsSettled: known.status.IsSettled,
+		}
+		if known.err != nil {
+			item.Error = known.err.Error()
+		}
+		described = append(described, item)
+	}
+	return described
+}
+
+func newChangeID() string { return rand.Text()[:changeIDLength] }
+
+// InitializeCell makes this cluster the first cell. It works before the nodes have the setting cell.
+func (s *Service) InitializeCell(ctx context.Context, name string) ([]admin.Cell, error) {
+	if cmp.Or(s.config.Name, name) != name {
+		return nil, fmt.Errorf("%w: setting cell of node %q is %q, expected %q", cell.ErrMismatch, s.config.Self.Name, s.config.Name, name)
+	}
+	if !s.config.Store.IsFinalized() {
+		return nil, fmt.Errorf("%w: run `rsfu upgrade finalize` first", cell.ErrRefused)
+	}
+	coordinator := s.coordinator
+	coordinator.Name = name
+	self := cell.Cell{Name: name, StoreID: s.config.Store.ID(), Weight: defaultWeight, PeerURLs: []string{s.config.Self.PeerURL}}
+	if err := coordinator.Initialize(ctx, newChangeID(), self, s.config.Store.GetStartTime()); err != nil {
+		return nil, err
+	}
+	if s.config.Name == "" {
+		return []admin.Cell{{Name: name, Weight: defaultWeight, MapVersion: 1, IsSettled: true}}, nil
+	}
+	return s.waitForSettlement(ctx)
+}
+
+// SetCell adds a cell, or changes its weight and its addresses.
+func (s *Service) SetCell(ctx context.Context, name string, request admin.CellRequest) ([]admin.Cell, error) {
+	entry, isFound := s.GetState().GetMap().FindCell(name)
+	if !isFound {
+		entry = cell.Cell{Name: name, Weight: defaultWeight}
+	}
+	entry.Weight = *cmp.Or(request.Weight, &entry.Weight)
+	if request.PeerURL == "" && !isFound {
+		return nil, fmt.Errorf("%w: it has no cell %q, and adding one needs peer_url", cell.ErrRefused, name)
+	}
+	if request.PeerURL != "" {
+		target, err := s.inspectCell(ctx, name, request.PeerURL)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", cell.ErrRefused, err)
+		}
+		urls := listPeerURLs(target.Nodes)
+		entry.StoreID, entry.PeerURLs = target.StoreID, urls[:min(len(urls), maxPeerURLCount)]
+	}
+	return s.proposeChange(ctx, cell.Change{Cell: entry})
+}
+
+// inspectCell returns the status of the cell at peerURL, if all of its nodes and of this cell's have their setting cell.
+func (s *Service) inspectCell(ctx context.Context, name, peerURL string) (status, error) {
+	if scheme, _, _ := strings.Cut(s.config.Self.PeerURL, ":"); !strings.HasPrefix(peerURL, scheme+"://") {
+		return status{}, fmt.Errorf("peer_url is %.80q, expected %s://HOST:PORT", peerURL, scheme)
+	}
+	answered, err := s.sendToNode(ctx, callTimeout, strings.TrimSuffix(peerURL, "/"), message{Name: name})
+	if err != nil {
+		return status{}, err
+	}
+	target := answered.Status
+	if !target.IsFinalized {
+		return status{}, fmt.Errorf("run `rsfu upgrade finalize` at cell %q first", name)
+	}
+	var checks errgroup.Group
+	for _, checked := range []status{target, s.getStatus()} {
+		for _, url := range listPeerURLs(checked.Nodes) {
+			checks.Go(func() error {
+				_, err := s.sendToNode(ctx, callTimeout, url, message{Name: checked.Name, StoreID: checked.StoreID})
+				return err
+			})
+		}
+	}
+	if err := checks.Wait(); err != nil {
+		return status{}, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*s.getContact(target.StoreID) = contact{status: target, heardAt: time.Now()}
+	return target, nil
+}
+
+// RemoveCell takes a cell off the map.
+func (s *Service) RemoveCell(ctx context.Context, name string, isForced bool) ([]admin.Cell, error) {
+	entry, _ := s.GetState().GetMap().FindCell(name)
+	return s.proposeChange(ctx, cell.Change{Cell: cell.Cell{Name: name, StoreID: entry.StoreID}, IsRemoval: true, IsForced: isForced})
+}
+
+func (s *Service) proposeChange(ctx context.Context, change cell.Change) ([]admin.Cell, error) {
+	if s.config.Name == "" {
+		return nil, fmt.Errorf("%w: node %q has no setting cell", cell.ErrRefused, s.config.Self.Name)
+	}
+	change.ID = newChangeID()
+	if err := s.coordinator.Propose(ctx, change); err != nil {
+		return nil, err
+	}
+	return s.waitForSettlement(ctx)
+}
+
+// waitForSettlement follows a write of the cell's state.
+func (s *Service) waitForSettlement(ctx context.Context) ([]admin.Cell, error) {
+	state, err := s.coordinator.ReadState(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.requestSettlement(state.GetMap())
+	version := state.GetMap().GetVersion()
+	isBehind := func(c admin.Cell) bool { return c.MapVersion < version || !c.IsSettled }
+	for deadline := time.Now().Add(settleTimeout); ; {
+		time.Sleep(settlePollInterval)
+		isCurrent := s.GetState().GetMap().GetVersion() >= version
+		if cells := s.ListCells(ctx); isCurrent && !slices.ContainsFunc(cells, isBehind) || time.Now().After(deadline) {
+			return cells, nil
+		}
+	}
+}

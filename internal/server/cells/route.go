@@ -1,0 +1,93 @@
+package cells
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/cell"
+	"github.com/wovenleaf/rsfu/protocol"
+)
+
+const (
+	// locateTimeout bounds the wait of a hello for the stores, during which its client gets no heartbeat.
+	locateTimeout = time.Second
+	// retryDelay is about the time in which a small cell settles a map.
+	retryDelay = 250 * time.Millisecond
+)
+
+// RouteHello returns the node of another cell to which hello has to go, or nil for this cell. Its error is a *protocol.Error.
+func (s *Service) RouteHello(ctx context.Context, hello protocol.Hello, room string) (*protocol.Node, error) {
+	if s.config.Name == "" || hello.Passive {
+		return nil, nil
+	}
+	if hello.StoreID != "" {
+		_, storeID, _ := strings.Cut(hello.StoreID, ".")
+		for _, other := range s.GetState().ListOtherCells() {
+			if other.StoreID == storeID {
+				return s.selectNode(other, hello, room)
+			}
+		}
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
+	defer cancel()
+	name, err := s.FindRoomCell(ctx, room, hello.Redirected)
+	if errors.Is(err, cell.ErrMapChanging) || errors.Is(err, cell.ErrNoMap) {
+		return nil, newRetryError(err)
+	}
+	// Without the store, the agent still knows the running rooms, and holds the other hellos.
+	if err != nil || name == s.config.Name {
+		return nil, nil
+	}
+	target, err := s.findCell(name)
+	if err != nil {
+		return nil, newRetryError(err)
+	}
+	return s.selectNode(target, hello, room)
+}
+
+func newRetryError(cause error) error {
+	return &protocol.Error{Code: protocol.CodeRetry, Message: cause.Error(), RetryAfterMilliseconds: retryDelay.Milliseconds()}
+}
+
+// FindRoomCell implements admin.Cells. The first step to another cell needs no store, so a stalled cell delays only its own rooms.
+func (s *Service) FindRoomCell(ctx context.Context, room string, isRedirected bool) (string, error) {
+	if home := s.GetState().GetMap().SelectHome(room); home != "" && home != s.config.Name && !isRedirected {
+		return home, nil
+	}
+	return s.coordinator.LocateRoom(ctx, room)
+}
+
+// findCell fails with cell.ErrMapChanging if name is from a map that the last refresh has not seen.
+func (s *Service) findCell(name string) (cell.Cell, error) {
+	if found, isFound := s.GetState().GetMap().FindCell(name); isFound {
+		return found, nil
+	}
+	wakeUp(s.refreshWakeup)
+	return cell.Cell{}, cell.ErrMapChanging
+}
+
+// selectNode prefers this node's region. All nodes of a region name the same node for room, so that a client that asks several dials only one more.
+func (s *Service) selectNode(target cell.Cell, hello protocol.Hello, room string) (*protocol.Node, error) {
+	nodes := slices.DeleteFunc(slices.Clone(s.copyContact(target.StoreID).status.Nodes), func(n node) bool { return n.IsSwept })
+	if len(nodes) == 0 {
+		return nil, newRetryError(errors.New("no node of cell " + target.Name + " is known"))
+	}
+	computeRank := func(n node) (rank uint64) {
+		for _, isWorse := range []bool{slices.Contains(hello.Suspects, n.Incarnation), n.IsDraining, n.Region != s.config.Region} {
+			if rank <<= 1; isWorse {
+				rank++
+			}
+		}
+		digest := sha256.Sum256([]byte(n.Incarnation + room))
+		return rank<<32 | uint64(binary.BigEndian.Uint32(digest[:]))
+	}
+	best := slices.MinFunc(nodes, func(a, b node) int { return cmp.Compare(computeRank(a), computeRank(b)) })
+	return &best.Node.Node, nil
+}
