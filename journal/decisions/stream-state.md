@@ -104,7 +104,13 @@ Its output doubled within 600 ms, and its subscribers then reported 54% loss. Th
 | Sheds media, or loses packets on its own link | Resends no video. Each camera sends a keyframe, as on two links |
 | Does any of these, or reduces its cameras | Postpones a reclaim until a stream has fewer than 6,000 numbers left. The room uses its second links meanwhile |
 
-What these gain on real links has not been measured separately.
+On one shared machine, we paused one of three nodes with 36 participants each, while `limit_node_link` held the other two to 58 Mbit/s, which is less than they then needed. The rules were not measured one by one.
+
+| Three seeds each | Restore, p99 | Keyframes per video | Longest audio gap, p50 |
+| --- | --- | --- | --- |
+| Two links | 3.6, 14.0 and 4.7 s | 1.6 to 4.2 | 78 to 117 ms |
+| Moving, without these rules | 18.1 s each time | 2.8 to 3.4 | 127 to 137 ms |
+| Moving, with them | 4.2, 4.3 and 5.6 s | 0.6 to 1.1 | 134 to 141 ms |
 
 ## What remains
 

@@ -39,8 +39,17 @@ With the field load's mix of links, about 15% of browsers' cameras therefore sen
 
 ## What a copy costs
 
-[Shadow mode](shadow-checkpoints.md#copying-the-uplink-or-a-keyframe) copied every packet of the field load. That sent 31 MB/s between nodes, and took 32 to 42% more CPU time, with JSON and a check of each packet.
+We ran 88 participants with the field load's kinds of rooms and links on real nodes, without a fault, three times each in turn. The machine was shared, so the last column divides by the load generator's CPU time, which varied with it.
+
+| Policy | Peer traffic | As full packets, beside 25,500 media packets a second | Nodes' CPU-seconds in 15 s | Relative |
+| --- | --- | --- | --- | --- |
+| A keyframe | 68 kB/s | 0.2% | 8.6 to 8.8 | 1 |
+| The selective copy | 3,170 to 3,340 kB/s | 9% | 10.3 to 12.0 | 1.12 |
+| The full copy | 3,430 kB/s | 10% | 9.9 to 11.7 | 1.12 |
+
+We had expected the selection to halve the cost. But a subscriber with 0.1% loss and a few hundred packets a second also loses one every few seconds, so nearly every video was copied. A threshold on the loss rate could leave out the broadband half.
+The nodes do not inherit the load generator's variable, so a run needs a `--server-binary` script that sets it.
 
 ## Decision
 
-**The keyframe.** A copy saves at most one round trip, once per crash, on links that lose a packet every second anyway. It costs every second of every call, and in packets, which limit a node at the peak.
+**The keyframe.** A copy saves at most one round trip, once per crash, on links that lose a packet every second anyway. It costs every second of every call, and in packets, which limit a node at the peak. With the feature's own 10%, it would also exceed the budget of 15% more CPU time.
