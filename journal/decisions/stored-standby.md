@@ -39,3 +39,15 @@ What made the rules many was their clock, not the missing key. The store clock, 
 It reuses the 1.5 s after which a silent owner is unreachable.
 
 **The cost:** if a standby runs but does not claim, a third node now takes a crashed owner's room after 1.5 s instead of 300 ms. A session without a standby waits 300 ms for a lapsed lease too, instead of 100 ms.
+
+## On real processes
+Three alternating runs of each commit on an idle machine with 32 cores, 2c5e3e53 against 398c4021, which also has other changes of the agent. None had a violation.
+
+| Slowest restore, ms | Five rules | One rule |
+| --- | --- | --- |
+| `second-fault`: two crashes | 518 to 539 | 499 to 520 |
+| `second-fault`: two pauses | 972 to 1,000 | 931 to 980 |
+| `zone-power-loss` | 1,398, 1,643 and 1,668 | 1,645, 1,674 and **2,534** |
+
+That last run is not explained, because its logs were not kept. A slow election of the store's leader would cause it, and so would a head start for a failed standby.
+In ten runs of a smaller version on 4 shared cores, every room was claimed within 0.8 s of the first suspicion.
