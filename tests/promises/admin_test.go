@@ -16,7 +16,7 @@ import (
 // adminTimeout is shorter than a node's own retries, so that attempts with one key overlap.
 const adminTimeout = 6 * time.Second
 
-// adminRequest has a path below that of a room.
+// adminRequest has a path below that of a room or a node.
 type adminRequest struct {
 	method, path, body, key string
 	// precondition, if set, is sent and then replaced with that of the reply.
@@ -39,13 +39,18 @@ var commandRequests = map[history.CommandKind]adminRequest{
 
 // callAdminAPI decodes the reply's body into reply. It returns the status 0 if no complete reply arrives.
 func (r *room) callAdminAPI(ctx context.Context, node *localcluster.Node, call adminRequest, reply any) (status int) {
+	return r.run.callAdminResource(ctx, node, "/v1/rooms/"+r.name, call, reply)
+}
+
+// callAdminResource is callAdminAPI for a path below resourcePath.
+func (r *run) callAdminResource(ctx context.Context, node *localcluster.Node, resourcePath string, call adminRequest, reply any) (status int) {
 	ctx, cancel := context.WithTimeout(ctx, adminTimeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, call.method, node.AdminURL+"/v1/rooms/"+r.name+call.path, strings.NewReader(call.body))
+	request, err := http.NewRequestWithContext(ctx, call.method, node.AdminURL+resourcePath+call.path, strings.NewReader(call.body))
 	if err != nil {
 		return 0
 	}
-	request.Header.Set("Authorization", "Bearer "+r.run.adminToken)
+	request.Header.Set("Authorization", "Bearer "+r.adminToken)
 	if call.key != "" {
 		request.Header.Set("Idempotency-Key", call.key)
 	}

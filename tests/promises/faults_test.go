@@ -57,6 +57,9 @@ func (r *run) injectFaults(active context.Context) {
 	if *regionCount > 0 {
 		startSeries("regions", regionFaults, 15)
 	}
+	if *hasOperator {
+		startSeries("operator", operatorFaults, 4)
+	}
 	if *hasRelayFaults {
 		startSeries("relays", relayFaults, 3)
 	}

@@ -33,6 +33,7 @@ var (
 	previousBinaryPath = flag.String("previous-binary", "", "rsfu executable of the previous release, which the run upgrades, rolls back and upgrades again")
 	lossRate           = flag.Float64("loss", 0, "fraction of the packets that every second participant loses in each direction")
 	usesSimulcast      = flag.Bool("simulcast", false, "let each video have two layers, between which the subscribers keep switching")
+	hasOperator        = flag.Bool("operator", false, "add an operator who moves rooms and drains nodes")
 	binaryPath         = flag.String("binary", "", "rsfu executable (default: built from this checkout)")
 	outputDirectory    = flag.String("output-directory", "", "directory that keeps the logs and the history (default: a temporary one, which is kept after a failure)")
 	historyDirectory   = flag.String("history", "", "check the history in this directory instead of running a cluster")
