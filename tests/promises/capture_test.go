@@ -125,6 +125,14 @@ func (s *capturedSocket) Write(datagram []byte) (int, error) {
 	return s.Conn.Write(datagram)
 }
 
+// SetReadBuffer keeps the SDK's larger buffer, without which a stall of this process loses packets.
+func (s *capturedSocket) SetReadBuffer(byteCount int) error {
+	if socket, hasBuffer := s.Conn.(interface{ SetReadBuffer(int) error }); hasBuffer {
+		return socket.SetReadBuffer(byteCount)
+	}
+	return nil
+}
+
 // Close ends the SDK's reads and writes at once, and the capture after drainDuration.
 func (s *capturedSocket) Close() error {
 	if s.isClosed.Swap(true) {
