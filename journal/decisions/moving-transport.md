@@ -67,3 +67,29 @@ Pushing was the first guess, and doubled the burst for no gain. A lost advance p
 
 A wrong suspicion now costs no keyframe and no packet, but still a claim and a new second transport per client. So a silence of 120 ms only counts within the move budget, and only for a room that can move now and has no client without a second link.
 It does not count while another partner is late or any node is stalling. A lost zone therefore still takes 260 ms.
+
+## The gate
+
+The flag was to become the default once every fault is no worse than on two links. **It failed that, and stays off.** [The figures](../../docs/performance.md#the-moving-transport) show what it gains and loses on the field load.
+
+The other runs of the gate, each as two links against the moving transport:
+
+| Run | Two links | Moving transport |
+| --- | --- | --- |
+| `second-fault` at 85e68fa, three alternating runs on 5 shared cores: restore p99 after the second crash; the second pause | 513–532; 931–990 ms | 522–531; 975–996 ms |
+| The same, after the first pause | 426–443 ms | 237–249 ms |
+| `labeled-zone-power-loss` at 85e68fa, cut to 10 s, seeds 3 and 4: restore p50; p99 | 417, 405; 2,462, 431 ms | 374, 373; **1,447, 1,403** ms |
+| The same: audio gap p99; audio packets lost | 423, 68 ms; 156, 0 | **1,141, 1,100** ms; **1,875, 7,492** |
+| 12 machines with 750 people each and packet-limited links, one run at 6c8d9f9: restore p99 and audio gap p50 after a crash | 0.43 s; 78 ms | **2.3 s; 316 ms** |
+| The same, a lost zone: restore p50; p99; the zone's audio lost | 0.47; 2.7 s; 1.4% | **3.0; 26 s; 21%**, with 570 reclaims and violations of checks 3, 5, 8 and 19 |
+
+The hosts of the last run withheld over 15% of the CPU time from six nodes, against two in the run on two links, which had violations too.
+
+| What stands in the way | Cause | State |
+| --- | --- | --- |
+| A node without spare capacity gets worse, and stays so | The resend of all rooms arrives at once, and its losses cause more of it. One standby took 39 rooms while it was already reducing its cameras | Such a standby now uses the second links, and an overloaded one [resends no video](stream-state.md). Not measured on real links yet |
+| For about 1.5 s after a planned move, a room has no second links | On two links the previous owner keeps its transports, and is the standby at once. A moved transport leaves it none, and clients wait 400 to 1,200 ms before they dial. The zone's fault follows the rebalancing of 20 to 30 rooms within a second | Open. Dialing the previous owner without that delay would leave about six round trips |
+| The audio gap's p99 grows by 25 to 40 ms on the field load | Probably the resend's burst. The generator's longest lag also grows, to over 100 ms, so the nodes' share is unknown | Open. The resend is not paced behind audio |
+| A crash is restored about 50 ms later | The outage's video has to arrive before the next frame, where a keyframe replaces it | Inherent, unless the subscriber skips to a keyframe |
+| A pause's p99 does not improve | A room with a negotiating client waits 260 ms and uses its second links. That affected 5% of the cameras | Open |
+| Rooms with one incapable client gain nothing, but pay for the mirror and for a reclaim at each lost standby | The owner mirrors each transport that can move | Open |
