@@ -52,6 +52,9 @@ type mover struct {
 	checkedLink *link
 	isAnswered  bool
 	replaced    []replacedTransport
+	// leftURL is the node that the transport has left in a planned move. If that becomes the standby, its first dial has no delay,
+	// because a client on two links would still have its link there.
+	leftURL string
 }
 
 // replacedTransport is a second transport whose link has got the first one.
@@ -122,6 +125,9 @@ func (c *Client) moveTransport(source, target *link) {
 	moved, replacedID := source.transport, target.transport.id
 	isOwnerLink := c.ownerTransport == target.transport
 	c.mover = mover{replaced: append(c.mover.replaced, replacedTransport{id: replacedID, closeAt: c.uptime + replacedLifetime})}
+	if c.isStandbyUrgent() {
+		c.mover.leftURL = source.node.URL
+	}
 	source.transport, target.transport = &transport{negotiator: c.newNegotiator(), hasLeft: true}, moved
 	moved.awaitsMove, target.move.continuedID, target.activationReceivedAt, c.activeLink = true, 0, new(c.uptime), target
 	c.emit(MoveTransport{

@@ -1,6 +1,7 @@
 package clientstate_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -91,4 +92,16 @@ func TestClientVotesForOneReplicaOfEachGrant(t *testing.T) {
 	f.stepClient(buildMove(generation, firstVersion), buildActivation(generation))
 	require.Equal(t, []uint32{7}, listVotes(generation, 0, 5, 7, 6))
 	require.Empty(t, listVotes(joinGeneration, firstEpoch, 8))
+}
+
+func TestPreviousOwnerOfAPlannedMoveIsDialedWithoutDelay(t *testing.T) {
+	for _, isPlanned := range []bool{false, true} {
+		f, generation := newMovableFixture(t)
+		f.receiveFromOwner(protocol.ServerMessage{Heartbeat: &protocol.Heartbeat{Link: &protocol.Link{URL: standbyURL, Urgent: isPlanned}}})
+		f.stepClient(buildMove(generation, firstVersion))
+		f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL), TransportID: joinGeneration, Link: &protocol.Link{URL: ownerURL}})
+		f.advanceTime(tick)
+		require.Len(t, filterEffects[clientstate.Attached](f), 1)
+		require.Equal(t, isPlanned, slices.Contains(f.listDialedURLs(), ownerURL))
+	}
 }

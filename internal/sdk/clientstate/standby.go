@@ -53,16 +53,19 @@ func (c *Client) keepsStandbyInSearch() bool {
 
 // dialStandbyIfDue leaves the standby to a search for an owner that does not respond.
 func (c *Client) dialStandbyIfDue() {
-	if c.search != nil && !c.keepsStandbyInSearch() || c.primary == nil || !c.isStandbyExpected() || c.isJoinCanceled() || c.uptime < c.nextStandbyAt {
+	if c.search != nil && !c.keepsStandbyInSearch() || c.primary == nil || !c.isStandbyExpected() || c.isJoinCanceled() {
 		return
 	}
 	url := c.welcome.Link.URL
+	if c.uptime < c.nextStandbyAt && url != c.mover.leftURL {
+		return
+	}
 	if c.search != nil {
 		c.closeAttempts(func(held *attempt) bool { return held.url == url && !held.isPassive && held.replied })
 	}
 	isInProgress := func(a *attempt) bool { return a.url == url && !c.isSlowStandbyDial(a) }
 	if !c.findLinkByURL(url).hasCurrentConnection() && !slices.ContainsFunc(c.attempts, isInProgress) {
-		c.startAttempt(url).isPassive = true
+		c.startAttempt(url).isPassive, c.mover.leftURL = true, ""
 	}
 }
 
