@@ -16,7 +16,8 @@ func (r *router) isCapacityScarce() bool {
 	return isOverloaded(directive) || directive.RationsRepairs || directive.VideoReduction > 0
 }
 
-// maySendTwice reports whether a move may duplicate packets against their loss.
+// maySendTwice reports whether a move may duplicate packets against their loss. RationsRepairs does not prevent it, because
+// lossy clients alone cause that, and they need the duplicates most.
 func (r *router) maySendTwice() bool {
-	return !isOverloaded(&r.shedding.directive) && !r.shedding.directive.RationsRepairs
+	return !isOverloaded(&r.shedding.directive) && r.shedding.directive.VideoReduction == 0
 }

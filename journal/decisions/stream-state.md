@@ -100,9 +100,9 @@ Its output doubled within 600 ms, and its subscribers then reported 54% loss. Th
 
 | While the node | It |
 | --- | --- |
-| Rations its repairs, or is overloaded | Sends neither the outage nor the advance packets twice |
+| Reduces its cameras, or is overloaded | Sends neither the outage nor the advance packets twice |
 | Sheds media, or loses packets on its own link | Resends no video. Each camera sends a keyframe, as on two links |
-| Does any of these, or reduces its cameras | Postpones a reclaim until a stream has fewer than 6,000 numbers left. The room uses its second links meanwhile |
+| Does any of these, or rations its repairs | Postpones a reclaim until a stream has fewer than 6,000 numbers left. The room uses its second links meanwhile |
 
 On one shared machine, we paused one of three nodes with 36 participants each, while `limit_node_link` held the other two to 58 Mbit/s, which is less than they then needed. The rules were not measured one by one.
 
