@@ -88,7 +88,7 @@ The hosts of the last run withheld over 15% of the CPU time from six nodes, agai
 | What stands in the way | Cause | State |
 | --- | --- | --- |
 | A node without spare capacity gets worse, and stays so | The resend of all rooms arrives at once, and its losses cause more of it. One standby took 39 rooms while it was already reducing its cameras | Such a standby now uses the second links, and an overloaded one [resends no video](stream-state.md). Not measured on real links yet |
-| For about 1.5 s after a planned move, a room has no second links | On two links the previous owner keeps its transports, and is the standby at once. A moved transport leaves it none, and clients wait 400 to 1,200 ms before they dial. The zone's fault follows the rebalancing of 20 to 30 rooms within a second | Open. Dialing the previous owner without that delay would leave about six round trips |
+| For about 1.5 s after a planned move, a room has no second links | On two links the previous owner keeps its transports, and is the standby at once. A moved transport leaves it none, and clients wait 400 to 1,200 ms before they dial. The zone's fault follows the rebalancing of 20 to 30 rooms within a second | The Go SDK now dials the previous owner without that delay, which leaves the handshakes. The browser SDK still waits |
 | The audio gap's p99 grows by 25 to 40 ms on the field load | Probably the resend's burst. The generator's longest lag also grows, to over 100 ms, so the nodes' share is unknown | Open. The resend is not paced behind audio |
 | A crash is restored about 50 ms later | The outage's video has to arrive before the next frame, where a keyframe replaces it | Inherent, unless the subscriber skips to a keyframe |
 | A pause's p99 does not improve | A room with a negotiating client waits 260 ms and uses its second links. That affected 5% of the cameras | Open |

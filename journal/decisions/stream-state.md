@@ -91,7 +91,7 @@ In 1 of 600 schedules, a timestamp still went back at a keyframe, after two quic
 | The body of a call | JSON | Binary | JSON was over half of a standby's time for a call. This came after the runs |
 
 The whole feature then took 10.1% more CPU time than two links alone: 70.9 to 71.9 CPU-seconds against 63.1 to 66.1. Two thirds of that was on the standbys, which also answer each client's checks.
-The machine sent 300 to 400 more TCP segments a second, beside 373,000 media packets, in the two runs whose window held no audit. [docs/performance.md](../../docs/performance.md#the-moving-transports-cost) has the current figures.
+The machine sent 300 to 400 more TCP segments a second, beside 373,000 media packets, in the two runs whose window held no audit. [docs/performance.md](../../docs/performance.md#the-moving-transport) has the current figures.
 
 ## On a node without spare capacity
 
@@ -111,6 +111,8 @@ On one shared machine, we paused one of three nodes with 36 participants each, w
 | Two links | 3.6, 14.0 and 4.7 s | 1.6 to 4.2 | 78 to 117 ms |
 | Moving, without these rules | 18.1 s each time | 2.8 to 3.4 | 127 to 137 ms |
 | Moving, with them | 4.2, 4.3 and 5.6 s | 0.6 to 1.1 | 134 to 141 ms |
+
+At first, rationed repairs also ended the duplicates. The field load's own loss causes rationing, so the restore's p99 after its crash rose from 466 to 920 ms.
 
 ## What remains
 
