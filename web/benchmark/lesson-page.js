@@ -6,6 +6,7 @@ import { joinLiveKit } from "./livekit-page.js";
 
 const SLIDE_DURATION_MS = 10_000;
 const POINTER_INTERVAL_MS = 100;
+const LAST_REPORT_TIMEOUT_MS = 2000;
 const WORDS = "the derivative of a product is the sum of two terms in which one factor stays 3x² + 7x − 12 = 0".split(" ");
 
 /** By the publisher's identity and the kind, such as "tutor video". */
@@ -15,15 +16,18 @@ let camera;
 const statisticsReaders = [];
 
 globalThis.RTCPeerConnection = class extends RTCPeerConnection {
+  #previousReport = new Map();
   #lastReport;
 
   constructor(configuration) {
     super(configuration);
-    statisticsReaders.push(() => this.#lastReport ?? this.getStats());
+    statisticsReaders.push(async () => this.#lastReport ?? (this.#previousReport = await this.getStats()));
   }
 
   close() {
-    this.#lastReport ??= this.getStats();
+    // Firefox never settles this call.
+    const timeout = new Promise((resolve) => setTimeout(resolve, LAST_REPORT_TIMEOUT_MS, this.#previousReport));
+    this.#lastReport ??= Promise.race([this.getStats(), timeout]);
     super.close();
   }
 };
