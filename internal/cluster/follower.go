@@ -66,7 +66,8 @@ func (f *follower) takeFeed() FeedRoom {
 	default:
 		follow.Snapshot = committed.State.EncodeSnapshot()
 	}
-	if follow.Snapshot != nil || !slices.Equal(f.sentOrder, f.room.speakerOrder) {
+	// A periodic refresh repeats the order, which a late feed or the standby's own activation may have replaced.
+	if follow.Batches == nil || !slices.Equal(f.sentOrder, f.room.speakerOrder) {
 		follow.SpeakerOrder, f.sentOrder = f.room.speakerOrder, f.room.speakerOrder
 	}
 	if follow.Snapshot != nil || !bytes.Equal(f.sentQuality, f.room.quality) {

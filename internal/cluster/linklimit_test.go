@@ -2,6 +2,7 @@ package cluster_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,7 +36,7 @@ func TestFeedCarriesEachChangeOfTheLinkLimits(t *testing.T) {
 	}
 }
 
-func TestFeedCarriesTheSpeakerOrderOnlyWhenItChanges(t *testing.T) {
+func TestFeedCarriesTheSpeakerOrderWhenItChangesAndInARefresh(t *testing.T) {
 	owner, standby := newFixture(t, peerA), newFixture(t, peerA)
 	ownedID, fedID := owner.createRooms(1)[0], standby.becomeStandby(roomName, peerA)
 	owner.commitBatch(ownedID, 1)
@@ -49,4 +50,7 @@ func TestFeedCarriesTheSpeakerOrderOnlyWhenItChanges(t *testing.T) {
 	follow := owner.getLastFeed().Feed.Rooms[0].Follow
 	require.Len(t, follow.Batches, 1)
 	require.Empty(t, follow.SpeakerOrder)
+
+	owner.advanceTime(3 * time.Second)
+	require.Equal(t, report.SpeakerOrder, owner.getLastFeed().Feed.Rooms[0].Follow.SpeakerOrder)
 }

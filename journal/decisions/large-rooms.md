@@ -28,7 +28,7 @@ A spare stream's SSRC is already in the SDP. The protocol already said that a se
 | Question | Choice | Reason |
 | --- | --- | --- |
 | One selection for the room, or one for each client? | One order for the room, and a selection for each client | Clients differ in subscriptions, groups and hidden tiles. All hysteresis is in the order, so a standby derives the same selection from it |
-| How does the standby learn the order? | In the feed, when it changes (at most 10 kB) | It hears no browser without `hedgedAudio`. Storing it would stop speech from being followed in a store outage |
+| How does the standby learn the order? | In the feed, when it changes and every 2 s (10 kB with identities of 36 bytes) | It hears no browser without `hedgedAudio`. Storing it would stop speech from being followed in a store outage |
 | What is announced? | The selected ids | A list of the paused ones has 238 ids for each client at each join, which is cubic again: about 200 MB |
 | Does a join count as an unmute? | No | Each join of an unmuted class would change every selection |
 | From which size? | 51 | A class of 40 with a late observer must not change its behavior. The first 51 joins cost 18 MB, which is a constant |
@@ -79,6 +79,7 @@ each first unmute costs 80 offers and cannot be hedged until the standby's has a
 - **A spare stream first took any idle section.** An offer that names no track at all keeps the previous names, so the new SSRC would have had the old speaker's name. It now takes only a section that was idle before.
 - **The Go SDK searched the roster for each of its tracks at each event.** That was 5% of the load generator's CPU time, and is now one pass.
 - **The browser SDK listed every hidden video in its preferences,** and sent them again for each new camera: about 400 MB for 250 cameras, by calculation. The most common preference is now the default.
+- **The first tests assumed spare CPU time.** On two saturated cores, the first 50 joins with microphones starved the fault test's clients for over a second, and the node shed 4 of the browser's 12 microphones. The fault test now has 18 microphones, and the browser's test accepts shedding.
 - **`oversized-room` stopped being oversized.** Its 99 microphones are a large room, so the scenario now gets the same packet rate from 49.
   That alone was not enough: three cores forwarded those 470,000 packets a second without a pause in three runs. Its nodes now have one core.
 - **The first measure of an unmute reported 573 ms** for one seed in every run. That student had muted for less than the 500 ms that end a run of packets in the history, so the checker used an upper bound.

@@ -35,7 +35,7 @@ type Follow struct {
 	Batches  [][]byte `json:"batches,omitempty"`
 	// LinkLimits are the owner's current ones.
 	LinkLimits LinkLimits `json:"link_limits,omitempty"`
-	// SpeakerOrder is the owner's, in a large room. It is set with a snapshot, and when it has changed.
+	// SpeakerOrder is the owner's, in a large room. With Batches it is set only if it has changed.
 	SpeakerOrder selection.Order `json:"speaker_order,omitempty"`
 	// Quality is the owner's Report.Quality, unless an earlier Follow had it.
 	Quality []byte `json:"quality,omitempty"`
@@ -111,7 +111,7 @@ func (input Follow) applyTo(r *Replica) {
 			return
 		}
 	}
-	r.followOrder(input.SpeakerOrder)
+	r.followOrder(input)
 }
 
 func (r *Replica) followBatch(data []byte) error {

@@ -245,10 +245,10 @@ func (r *Replica) applyOrder(order selection.Order) (changesSelection bool) {
 	return changesSelection
 }
 
-// followOrder takes the order of a feed, which is empty unless it has changed.
-func (r *Replica) followOrder(order selection.Order) {
-	if len(order) > 0 && r.ranking.isLarge && !r.isActive() {
-		r.applyOrder(order)
+// followOrder adopts the owner's order. An empty one counts only beside a snapshot, which may be of another owner.
+func (r *Replica) followOrder(follow Follow) {
+	if (len(follow.SpeakerOrder) > 0 || follow.Snapshot != nil) && r.ranking.isLarge && !r.isActive() {
+		r.applyOrder(follow.SpeakerOrder)
 	}
 }
 

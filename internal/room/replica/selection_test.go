@@ -272,6 +272,18 @@ func TestRecorderOfALargeRoomIsOfferedEveryTrack(t *testing.T) {
 	require.False(t, slices.ContainsFunc(recorder.messages, func(message protocol.ServerMessage) bool { return message.Paused != nil }))
 }
 
+func TestSnapshotReplacesTheOrderOfAPreviousOwner(t *testing.T) {
+	owner := newLecture(t, 60, false)
+	follower, _ := startStandby(owner.fixture)
+	standby, state := &lecture{fixture: follower}, owner.committed.State
+	link := standby.connectStudent("s059", protocol.Hello{Passive: true, Generation: 2, Resume: &protocol.Resume{Sequence: state.Sequence}})
+	standby.stepOwner(replica.Follow{Position: owner.committed.Position, SpeakerOrder: []string{"s040"}})
+	standby.answerOffers()
+	standby.stepOwner(replica.Follow{Position: owner.committed.Position, Instance: state.Instance, Snapshot: state.EncodeSnapshot()})
+	standby.answerOffers()
+	require.Equal(t, formatStudents(0, 12), standby.listForwarded(link))
+}
+
 func TestStandbyFollowsTheOwnersSelectionAtOnceAndKeepsIt(t *testing.T) {
 	owner := newLecture(t, 60, false)
 	follower, _ := startStandby(owner.fixture)

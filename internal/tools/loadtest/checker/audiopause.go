@@ -29,7 +29,7 @@ func (c *client) resolveAudioPauses() {
 		for _, subscription := range s.subscriptions {
 			subscribed = append(subscribed, interval{subscription.start.requested, min(subscription.end.seen, never-observationMargin) + observationMargin})
 		}
-		for _, playing := range mergeIntervals(subscribed...).subtract(pauses).subtract(s.excluded) {
+		for _, playing := range mergeIntervals(subscribed...).subtract(pauses).subtract(s.findSettledExclusions()) {
 			countChanges[playing.start]++
 			countChanges[playing.end]--
 		}

@@ -68,6 +68,16 @@ func (s *stream) applyTrackSelections(selections []trackSelection) {
 	s.subscriptions = divided
 }
 
+// findSettledExclusions returns s.excluded without the first observationMargin of each period, as after a subscription's end.
+func (s *stream) findSettledExclusions() (settled intervalSet) {
+	for _, period := range s.excluded {
+		if period.duration() > observationMargin {
+			settled = append(settled, interval{period.start + observationMargin, period.end})
+		}
+	}
+	return settled
+}
+
 // checkTrackSelections requires a large room, and that each list is full of tracks that c could receive.
 func (k *viewChecker) checkTrackSelections(c *client) {
 	for _, selected := range c.trackSelections {
