@@ -80,3 +80,7 @@ An audit of the uplink's nonces across a pause and a crash found 26 and 28 repea
 ## Why a class froze for seconds on two links
 An earlier trial saw a class of 25 freeze for 3 to 8 s after a crash. On an idle machine the same class has a gap of 233 to 267 ms. With all 25 browsers and the nodes on two cores of a busy machine, a crash froze the tutor for 2.6 s and a classmate for 3.5 s,
 and there were gaps of 1.0 to 1.4 s without any fault. The cause is the lack of CPU time, to which a move adds 25 keyframes and new encoders and decoders. With the moving transport the same crash froze them for 2.2 and 1.4 s, in one run.
+
+## Not tested
+Safari, phones, a real change between Wi-Fi and a cellular network, and a client whose UDP reaches only the owner. Chromium should give up the standby's TCP pair in that case, although it still answers on it, so the standby would take the room for movable.
+The standby's relay has a test in `internal/forward` and the case `owner-port-unreachable`, but no browser test, because the owner replaces a silent transport at about the time at which Chromium selects the standby.
