@@ -19,3 +19,18 @@ Keeping both replicas in one region makes the loss of that region a double failu
 | How a node knows of the loss | Heartbeats, including what its partners report | Leases: they do not age while the store elects a leader, and a claim then waited another 400 ms to 1.2 s |
 | Reserving a region in admission | No; an alert instead | A reserve like a zone's would limit a cluster of 50 nodes with an outpost of 3 to the capacity of 3 |
 | The pace of the return | The planner's offers: the target accepts what it has processors for | Sources that take turns by the wall clock. That was written first, and deleted when the offers arrived |
+
+## Where the time went
+
+These runs had three regions 80 ms apart, 6 nodes and 78 people, on 3 cores of a busy machine. [The final figures](../../docs/performance.md#regions) are from a larger run.
+
+| Step | Before | After |
+| --- | --- | --- |
+| A client dials its recovery node after 100 ms, instead of in its turn | Its hello arrived after 1,090 ms; 254 dials | After 790 to 840 ms |
+| A split vote is repeated at once. Of 60 elections each, the slowest took | 1.6, 1.9, 2.3 and 3.8 s | 1.24, 1.27, 1.31 and 1.36 s. The median stayed at 0.9 s |
+| A client leaves an isolated owner without waiting for silence | Audio gap p99 7.2 s in a cut of 8 s | 1.2 s |
+
+The last was a wrong guess. A client searched only after 500 ms without a packet, but a node that forwards nothing still sends RTCP. No simulator showed it, because they model no RTCP.
+Within one region the standby hides that, since it takes over without being asked. With a recovery node, two `degraded` heartbeats are now enough.
+
+What remains is the election, 0.5 to 1 s plus two round trips, and then a commit and about four round trips for the new transport. A shorter default would cause more elections on every cluster with a slow disk, so the guide recommends it only for regions.
