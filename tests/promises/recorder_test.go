@@ -74,7 +74,7 @@ func (r *sessionRecorder) recordPacket(received client.Packet) {
 		r.RecordCorruptPacket(received.TrackID, err)
 		return
 	}
-	if packet.Keyframe && r.isOtherLayer(received, packet.Number) {
+	if *usesSimulcast && packet.Keyframe && r.isOtherLayer(received, packet.Number) {
 		return
 	}
 	packet.RTP = history.RTPPosition{SequenceNumber: received.RTP.SequenceNumber, Timestamp: received.RTP.Timestamp}

@@ -203,7 +203,7 @@ func TestCommonOverloadStillFillsANewZone(t *testing.T) {
 			node.Load = 7000
 		}
 	}
-	require.NotEmpty(t, planOnce(snapshot))
+	require.Len(t, planOnce(snapshot), 2, "the sources share the budget")
 }
 
 func TestTakeoverFromARunningOwnerNeedsABetterNode(t *testing.T) {

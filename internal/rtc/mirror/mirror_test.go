@@ -132,6 +132,17 @@ func TestStandbyHoldsTheLastState(t *testing.T) {
 	require.Equal(t, p.session.FeedbackSSRC(), inheritance.Link.FeedbackSSRC)
 }
 
+func TestLateMessageChangesNothing(t *testing.T) {
+	p := newPair(t)
+	p.openGrant()
+	p.uplink.Muted = true
+	lateMessage := p.exchangeMessage()
+	p.uplink.Muted = false
+	p.exchangeMessage()
+	p.deliverMessage(lateMessage)
+	require.Equal(t, p.uplink, p.receiver.Activate(p.now).Transports[p.transport.ID()].Uplinks[uplink.SSRC].UplinkState)
+}
+
 func TestOnlyAStandbyThatIsNotActivatedReleasesItsGrants(t *testing.T) {
 	for name, test := range map[string]struct {
 		change   func(*pair)

@@ -210,7 +210,5 @@ func TestMediaContinuesIfBothReplicasLoseTheStore(t *testing.T) {
 	config := getTestConfig()
 	config.nodeCount = 2 * smallNodeCount
 	run := getRun(t, config, "store-loss", 12*time.Second)
-	for _, name := range []string{"sessions ended", "client-seconds without media", "needless moves", "repeated moves"} {
-		assert.NotContains(t, listFailedChecks(run.checks), name, run.tables)
-	}
+	assert.Empty(t, listFailedChecks(run.checks), run.tables)
 }
