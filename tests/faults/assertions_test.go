@@ -76,6 +76,13 @@ func assertTransportsMoved(t *testing.T, run *completedRun) {
 	assert.Positive(t, run.MovedTransports, "moved transports")
 }
 
+func assertAudioSelected(t *testing.T, run *completedRun) {
+	_, records := run.readFirstRoom(t)
+	assert.True(t, slices.ContainsFunc(records, func(record history.Record) bool {
+		return record.Received != nil && record.Received.Paused != nil && len(record.Received.Paused.Selection.Audio) > 0
+	}), "no client has received a selection of audio tracks")
+}
+
 func assertStaleWritesRefused(t *testing.T, run *completedRun) {
 	assert.Positive(t, run.StaleWritesRefused, "stale writes refused")
 }

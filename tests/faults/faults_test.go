@@ -63,7 +63,7 @@ var testCases = []testCase{
 	{name: "full-partition", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "owner-crash", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertAllRestored(scenario.KillNode)}},
 	{name: "moving-transports", assertions: []assertion{assertTakeover, assertHandover, assertTransportsMoved}},
-	{name: "large-room", assertions: []assertion{assertTakeover, assertAllRestored(scenario.KillNode)}},
+	{name: "large-room", assertions: []assertion{assertTakeover, assertAudioSelected, assertAllRestored(scenario.KillNode)}},
 	{name: "wiped-store-member", assertions: []assertion{assertDurabilityChecked}},
 	{name: "killed-store-leader", assertions: []assertion{assertDurabilityChecked}},
 	{name: "owner-restart", assertions: []assertion{assertHandover, assertAllRestored(scenario.RestartNode)}},
