@@ -165,3 +165,8 @@ With default settings, 334 of the zone's 402 rooms were back 10 s after its retu
 Cameras that ignore the limit leave the node only the pause, so the reduction is what restores a zone in seconds.
 
 The slow 1% of the first row were on one node, which shed for 1.5 s before its inherited cameras had followed the reduction. It now waits for that. Woken nodes still took the packets in their sockets for a backlog, for 4 s.
+
+## Runs 6 and 7: the manual's figures, and a load that the links carry
+
+**Question.** What does the peak give with run 5's fixes and with standbys that avoid overloaded nodes? If a lost zone is again more than these links carry, the same hosts then get two thirds of the people:
+that tells whether anything but the links' capacity stands in the way at 60 nodes.
