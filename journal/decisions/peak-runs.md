@@ -108,7 +108,7 @@ The nodes' machines computed for 28% of the time, spent 32% in the kernel, were 
 - **Video is still paused without a fault,** about 2,500 times a second. Rooms that no fault touched lost 14% of their packets and 4.9% of their audio.
 - 835 rooms went back in the 20 s after the zone's return, against 131 in run 2.
 
-## What stands in the way
+## After run 4
 
 Run 2 had the best figures, with the older code on the best hosts, so these runs cannot tell whether the later changes helped. They may have done harm: the links of run 4 were only 8% slower, though twice as many hosts were starved.
 The suspects are the relief of nodes that shed briefly, and the later start of shedding. Run c543c8a and the current commit alternately on **one** set of hosts before changing more.
@@ -170,3 +170,29 @@ The slow 1% of the first row were on one node, which shed for 1.5 s before its i
 
 **Question.** What does the peak give with run 5's fixes and with standbys that avoid overloaded nodes? If a lost zone is again more than these links carry, the same hosts then get two thirds of the people:
 that tells whether anything but the links' capacity stands in the way at 60 nodes.
+
+Both ran a32d85af with default settings. The second was meant for the same hosts, but its start time had passed, so it ran on others. Together they took 247 core-hours, about 20 of them for that mistake.
+The restore times are those of the people on machines that were not starved, in seconds.
+
+| Phase | Limit | Run 6: 45,000 | Run 7: 30,900 | Why the last were last |
+| --- | --- | --- | --- | --- |
+| One join: p50; p99; max | 0.2 to 1.0 | 0.70; 3.5; 82 | 0.71; 2.0; 3.7 | Not traced |
+| Crashes: p50; p99 | 0.15; 0.37 | 0.28; 0.57 and 0.23; 1.8 | 0.19; 0.45 | In run 6, the second was a starved node |
+| Pauses | 0.38; 0.60 | 0.41 to 0.67; 0.96, 1.5 and 9.2 | 0.41 to 0.43; 0.60 to 0.61 | The 9.2 s fall to 0.64 without the 60 people whose rooms began on a starved node. The others were not traced |
+| A zone is lost: p50; p99; max | 0.38; 0.60 | 0.48; 17; 19 | 0.44; 0.65; 1.9 | In run 6, 12 of the 40 survivors shed much of their video |
+
+| CPU time of the nodes' machines | Computing | Kernel | Disk | Idle | Withheld |
+| --- | --- | --- | --- | --- | --- |
+| Run 6 | 24% | 29% | 0% | 38% | 10% |
+| Run 7 | 18% | 25% | 0% | 50% | 7% |
+
+In both, nearly all of the zone's rooms went back within 10 s of its return, and no claim was a `reclaim`. Run 7 is within 1.1 times the limit of two links for a pause and a zone, so at 60 nodes nothing but capacity stood in its way.
+It had 141 evacuations, 79 of them during or after the zone's loss. The restart at 95 s lost no audio in either run, but its audio gap reached 0.7 s in run 7, which was not traced.
+
+## What stands in the way
+
+**The links.** A survivor of the zone needs 220,000 to 260,000 packets a second with reduced cameras. In run 6, the best links carried 268,000, and a third of them dropped packets from about 210,000 on. The nodes' machines were idle for 40% meanwhile.
+
+1. **Fewer packets.** Half are audio, which the workload sends without silence suppression, and which no reduction touches. Merged Opus frames would save a fifth of the link, [for browsers too](camera-reduction.md#options).
+2. **Standbys by the link's capacity.** A node learns it only by filling its link, so slow and fast hosts inherit the same share. A node could probe its link while it is idle, or its operator can set `--link-packet-rate`, which these runs did not.
+3. **Shedding still flaps** on a link whose loss comes from stalls: a probe passes in a quiet half second, and the keyframes of the returning video cause the next loss.
