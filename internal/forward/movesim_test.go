@@ -36,6 +36,8 @@ type moveSimulation struct {
 	subscribers []*simulatedSubscriber
 	clients     []*simulatedClient
 
+	// enginePorts excludes the datagrams that another test sends to a port that it has used before.
+	enginePorts map[uint16]bool
 	// replicas includes those that are paused or deposed. standby may be nil.
 	replicas        []*simulatedReplica
 	active, standby *simulatedReplica
@@ -67,7 +69,7 @@ type simulatedReplica struct {
 
 // newMoveSimulation has one subscriber for each of maxHeights, and a standby that has their pins.
 func newMoveSimulation(t *testing.T, seed uint64, maxHeights ...uint16) *moveSimulation {
-	s := &moveSimulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Now().Truncate(time.Second), epoch: 1}
+	s := &moveSimulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Now().Truncate(time.Second), epoch: 1, enginePorts: map[uint16]bool{}}
 	s.active, s.publisher = s.addReplica(), s.addPublisher()
 	entries := []table.Transport{{Uplinks: s.publisher.listUplinks()}}
 	for _, maxHeight := range maxHeights {
@@ -105,6 +107,7 @@ func (s *moveSimulation) addReplica() *simulatedReplica {
 		require.Zero(s.t, engine.Stats().Panics)
 		engine.Close()
 	})
+	s.enginePorts[engine.Addresses()[0].Port()] = true
 	r.isScheduled = true // Only the simulation runs the room.
 	r.SetInheritanceHandler(func(list []table.Inheritable) { r.inheritable = list })
 	r.SetGrantHandler(func(request table.GrantRequest) { s.schedule(2*simulatedDelay, func() { s.serveRequest(r, request) }) })
@@ -301,7 +304,7 @@ func (c *simulatedClient) readDatagrams() {
 		require.NoError(s.t, err)
 		hasMore = more
 		for _, received := range datagrams {
-			if data := bytes.Clone(received.Data); data[0] >= 128 {
+			if data := bytes.Clone(received.Data); s.enginePorts[received.Source.Port()] && data[0] >= 128 {
 				if _, err := c.audit.AddDatagram(data); err != nil {
 					require.NoError(s.t, err)
 				}

@@ -77,7 +77,9 @@ The first audit checks every nonce, one content per sequence number, one sequenc
 | A skip during the outage went back by up to 16 picture ids and 30 ms, because the resent packets were older than the old owner's last | The segment follows both positions |
 | Every skip moved the timestamps forward by the time of its wait | The position is rewound first |
 
-In 1 of 600 schedules, a timestamp still went back at a keyframe, after two quick takeovers. We did not find the cause. It can also go back if a stream's first packet followed the last checkpoint, and the standby starts it on another layer.
+The final code passed 6,000 runs of 2,000 schedules, which do not check the timestamps at a restart. With that check, 2 of 2,000 had a timestamp that went back at a keyframe, by 60 and 230 ms. The old owner had probably changed the stream's offset after its last message.
+It can also go back if a stream's first packet followed the last checkpoint, and the standby starts it on another layer.
+One further run of those 2,000 ended with an error whose text we did not keep, and which never recurred. A datagram from another process would cause one, so the clients now ignore those.
 
 ## Cost
 
