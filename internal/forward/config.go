@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/wovenleaf/rsfu/internal/platform/watchdog"
 )
@@ -40,6 +41,8 @@ type Config struct {
 
 	// nominalWorkerCount is the number of workers to which their utilization refers.
 	nominalWorkerCount int
+	// videoBacklogLimit replaces maxVideoBacklog in tests that must lose no packet if their process stalls.
+	videoBacklogLimit time.Duration
 }
 
 // resolveWorkerCounts gives 2 or 3 cores a second worker by default. The dispatcher runs no large batch, so a node

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -75,7 +76,7 @@ func (r *socketReader) dispatchDatagrams(now time.Time, datagrams []udp.Datagram
 	}
 	for _, received := range datagrams {
 		incoming := newDatagram(now, clientAddress{Route: received.Source}, received.Data)
-		incoming.socketEmptyAt, incoming.isBacklog = r.emptyAt, now.Sub(r.emptyAt) > maxVideoBacklog
+		incoming.socketEmptyAt, incoming.isBacklog = r.emptyAt, now.Sub(r.emptyAt) > cmp.Or(r.engine.config.videoBacklogLimit, maxVideoBacklog)
 		switch incoming.protocol {
 		case transport.SRTP:
 			dispatcher.hasMedia.Store(true)

@@ -3,6 +3,7 @@ package forward
 import (
 	"bytes"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/noncetest"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/rtc/udp"
 )
 
 // movingCall has a camera and a microphone with one subscriber each, on real sockets. Each replica is an engine.
@@ -31,8 +33,13 @@ type movingCall struct {
 	keys      [2][]byte
 }
 
+// startStallTolerantRoom keeps the video that waits through a stall of the test's process. Dropping it would cost a keyframe.
+func startStallTolerantRoom(t *testing.T) *testRoom {
+	return startRoomWithConfig(t, udp.Listen, Config{BindIPs: []netip.Addr{loopbackIP}, videoBacklogLimit: time.Minute})
+}
+
 func startMovingCall(t *testing.T) *movingCall {
-	c := &movingCall{t: t, active: startRoom(t)}
+	c := &movingCall{t: t, active: startStallTolerantRoom(t)}
 	for i, trackID := range []string{camera, microphone} {
 		c.publishers, c.subscribers = append(c.publishers, c.active.addPublisher(trackID)), append(c.subscribers, c.active.addSubscriber(trackID))
 		c.subscribers[i].setFilter(func(_ net.Conn, isOutgoing bool, datagram []byte) bool {
@@ -84,7 +91,7 @@ func (c *movingCall) requireAllPackets() {
 }
 
 func (c *movingCall) startMirror() *testRoom {
-	standby := startRoom(c.t)
+	standby := startStallTolerantRoom(c.t)
 	standby.clients = c.active.clients
 	standby.SetInheritanceHandler(func(list []table.Inheritable) { c.inheritable.Store(&list) })
 	c.active.applyEntries()
@@ -246,7 +253,7 @@ func TestNewMappingIsNotSilencedByASilentStandby(t *testing.T) {
 }
 
 func TestVideoThatStartsAfterTheLastCheckpointIsNotDeliveredTwice(t *testing.T) {
-	c := &movingCall{t: t, active: startRoom(t)}
+	c := &movingCall{t: t, active: startStallTolerantRoom(t)}
 	publisher, subscriber := c.active.addPublisher(camera), c.active.addSubscriber(camera)
 	for i, client := range c.active.clients {
 		client.entry.Move = table.Move{MayMove: true, FirstSSRC: 100, Signaling: []byte{byte(i)}}

@@ -51,3 +51,12 @@ That is known issue M23. Shedding at once if the loss exceeds what the last step
 | Three tests of known issues were deleted | Each issue is fixed, and has a test of the opposite result |
 
 The split of the checker's room changed no rule: without receivers and comments, its lines differ only in names and wiring.
+
+## New tests that use real time
+
+They ran on three cores of a machine with a load of 70 to 150. The moving transport's tests in `tests/clients` passed 10 of 10 runs.
+Those of regions, cells, groups, large rooms and quality, and the new browser tests, passed their one to three runs each.
+
+Two tests of `internal/forward/takeover_test.go` failed in one of 8 runs under the race detector, one with keyframe requests and one without a pin. About 350 more runs of each passed, so a lack of CPU time was not the cause.
+Stopping the process reproduced both symptoms: for 0.6 s never, and for 1.5 s in 3 of 6 runs of that file's tests. A node drops video that has waited for 750 ms, and these tests' cameras send no keyframe then.
+Their engines now keep that video, and the assertions are unchanged. With a stop of 1.5 s about every 2 s, 175 of 176 runs pass. The other lost packets right after a move, which was not examined.
