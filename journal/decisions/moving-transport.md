@@ -80,6 +80,9 @@ The other runs of the gate, each as two links against the moving transport:
 | The same, after the first pause | 426–443 ms | 237–249 ms |
 | `labeled-zone-power-loss` at 85e68fa, cut to 10 s, seeds 3 and 4: restore p50; p99 | 417, 405; 2,462, 431 ms | 374, 373; **1,447, 1,403** ms |
 | The same: audio gap p99; audio packets lost | 423, 68 ms; 156, 0 | **1,141, 1,100** ms; **1,875, 7,492** |
+| The same at d28a6f7, seeds 4 and 5 pooled: restore p50; p99; maximum | 411; 453; 453 ms | 366; 433; **2,530** ms |
+| `field-crash`; `field-pause` at 85e68fa, three runs each: restore p99 | 401; 609 ms | 466; 616 ms |
+| `field-crash` at a32d85a, seven runs: restore p50; p99; audio gap p99; the nodes' CPU-seconds | 178; 387; 104 ms; 272 | 210; **920**; 134 ms; 318 |
 | 12 machines with 750 people each and packet-limited links, one run at 6c8d9f9: restore p99 and audio gap p50 after a crash | 0.43 s; 78 ms | **2.3 s; 316 ms** |
 | The same, a lost zone: restore p50; p99; the zone's audio lost | 0.47; 2.7 s; 1.4% | **3.0; 26 s; 21%**, with 570 reclaims and violations of checks 3, 5, 8 and 19 |
 
@@ -88,8 +91,9 @@ The hosts of the last run withheld over 15% of the CPU time from six nodes, agai
 | What stands in the way | Cause | State |
 | --- | --- | --- |
 | A node without spare capacity gets worse, and stays so | The resend of all rooms arrives at once, and its losses cause more of it. One standby took 39 rooms while it was already reducing its cameras | Such a standby now uses the second links, and an overloaded one [resends no video](stream-state.md). Not measured on real links yet |
-| For about 1.5 s after a planned move, a room has no second links | On two links the previous owner keeps its transports, and is the standby at once. A moved transport leaves it none, and clients wait 400 to 1,200 ms before they dial. The zone's fault follows the rebalancing of 20 to 30 rooms within a second | The Go SDK now dials the previous owner without that delay, which leaves the handshakes. The browser SDK still waits |
-| The audio gap's p99 grows by 25 to 40 ms on the field load | Probably the resend's burst. The generator's longest lag also grows, to over 100 ms, so the nodes' share is unknown | Open. The resend is not paced behind audio |
+| The restore's p99 on lossy links has doubled since 85e68fa | The rules for scarce capacity seem to end the duplicates on the field load too: their count fell by a third. With 98 clients, sending twice unless the node is overloaded gave 520 ms instead of 1,015 | Open. `maySendTwice` now ignores rationing, but d28a6f7 was no faster on the field load. Its other condition, reduced cameras, is the next suspect |
+| Just after a planned move, a room has no second links | On two links the previous owner keeps its transports, and is the standby at once. A moved transport leaves it none, and clients wait 400 to 1,200 ms before they dial. The zone's fault follows the rebalancing of 20 to 30 rooms within a second | The Go SDK now dials the previous owner without that delay, which leaves the handshakes. The browser SDK still waits |
+| The audio gap's p99 grows by 25 to 75 ms on the field load | Probably the resend's burst. The generator's longest lag also grows, to over 100 ms, so the nodes' share is unknown | Open. The resend is not paced behind audio |
 | A crash is restored about 50 ms later | The outage's video has to arrive before the next frame, where a keyframe replaces it | Inherent, unless the subscriber skips to a keyframe |
-| A pause's p99 does not improve | A room with a negotiating client waits 260 ms and uses its second links. That affected 5% of the cameras | Open |
+| A pause's p99 did not improve even at 85e68fa | A room with a negotiating client waits 260 ms and uses its second links. That affected 5% of the cameras | Open |
 | Rooms with one incapable client gain nothing, but pay for the mirror and for a reclaim at each lost standby | The owner mirrors each transport that can move | Open |

@@ -114,7 +114,7 @@ On one shared machine, we paused one of three nodes with 36 participants each, w
 | Moving, without these rules | 18.1 s each time | 2.8 to 3.4 | 127 to 137 ms |
 | Moving, with them | 4.2, 4.3 and 5.6 s | 0.6 to 1.1 | 134 to 141 ms |
 
-At first, rationed repairs also ended the duplicates. The field load's own loss causes rationing, so the restore's p99 after its crash rose from 466 to 920 ms.
+At first, rationed repairs also ended the duplicates. Lossy clients alone cause rationing, and their restore's p99 doubled. On the field load [it still does](moving-transport.md#the-gate).
 
 ## What remains
 
