@@ -17,7 +17,7 @@ import (
 
 var (
 	// ErrNoMap means that the store belongs to no cell.
-	ErrNoMap = errors.New("store has no map of cells; run `rsfu cell add` at another cell, or `rsfu cell init` if this is the first")
+	ErrNoMap = errors.New("store has no map of cells; run `rsfu cell add` at another cell, or `rsfu cell init` if this is the only one")
 	// ErrMapChanging means that a room cannot be created until its home has settled the latest map.
 	ErrMapChanging = errors.New("map of cells is changing")
 	// ErrMismatch means that two maps, or a map and a cell, do not belong together. Only an operator can end that.
@@ -39,6 +39,7 @@ type Store interface {
 	// ListForeignRooms returns the cells that the first store.MaxRoomBatchSize foreign records after afterRoom name.
 	ListForeignRooms(ctx context.Context, afterRoom string) (cellsByRoom map[string]string, _ error)
 	// WriteForeignRooms writes foreign records if the cell's record has cellRevision. An empty cell deletes one.
+	// After an error, it may have written any of them.
 	WriteForeignRooms(ctx context.Context, cellRevision int64, cellsByRoom map[string]string) error
 }
 
@@ -182,10 +183,8 @@ func (c Coordinator) recordForeignRooms(ctx context.Context, state State) error 
 		if err != nil {
 			return err
 		}
-		for batch := range slices.Chunk(rooms, store.MaxRoomBatchSize) {
-			if err := c.writeForeignRooms(ctx, state, batch, other.Name); err != nil {
-				return err
-			}
+		if err := c.writeForeignRooms(ctx, state, rooms, other.Name); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -269,7 +268,7 @@ func (c Coordinator) LocateRoom(ctx context.Context, room string) (cellName stri
 
 // searchRoom keeps a running room reachable while its new home has no foreign records yet.
 func (c Coordinator) searchRoom(ctx context.Context, state State, room string) (cellName string, _ error) {
-	for _, other := range state.ListOtherCells() {
+	for _, other := range state.rankOtherCells(room) {
 		if rooms, _ := c.callWithMap(ctx, state, other, Request{FindRooms: []string{room}}); len(rooms) > 0 {
 			return other.Name, nil
 		}

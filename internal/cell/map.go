@@ -107,6 +107,19 @@ func (s State) ListOtherCells() []Cell {
 	return slices.DeleteFunc(slices.Clone(s.GetMap().Cells), func(c Cell) bool { return c.Name == s.Name })
 }
 
+// rankOtherCells returns ListOtherCells, beginning with the earlier homes of room, so that a stalled cell does not delay the
+// search for a room of another. A new cell has no earlier map, and uses the latest one without itself.
+func (s State) rankOtherCells(room string) []Cell {
+	others := s.ListOtherCells()
+	for _, m := range append([]Map{{Cells: s.ListOtherCells()}}, s.Maps...) {
+		home := m.SelectHome(room)
+		if index := slices.IndexFunc(others, func(c Cell) bool { return c.Name == home }); index > 0 {
+			others = slices.Concat(others[index:index+1], others[:index], others[index+1:])
+		}
+	}
+	return others
+}
+
 func (s State) addMap(next Map) State {
 	if len(s.Maps) == 0 {
 		s.Maps = []Map{{}}

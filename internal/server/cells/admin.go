@@ -27,6 +27,8 @@ const (
 	// forwardTimeout exceeds the time for which the receiver repeats a command.
 	forwardTimeout = 20 * time.Second
 	changeIDLength = 8
+	// mismatchTimeout covers many exchanges, because each goes to one random node of this cell.
+	mismatchTimeout = 5 * time.Minute
 )
 
 // ListCellNames returns the cells in the order of the map.
@@ -89,6 +91,9 @@ func (s *Service) InitializeCell(ctx context.Context, name string) ([]admin.Cell
 	if cmp.Or(s.config.Name, name) != name {
 		return nil, fmt.Errorf("%w: setting cell of node %q is %q, expected %q", cell.ErrMismatch, s.config.Self.Name, s.config.Name, name)
 	}
+	if err := s.requireNoRecentMismatch(); err != nil {
+		return nil, err
+	}
 	if !s.config.Store.IsFinalized() {
 		return nil, fmt.Errorf("%w: run `rsfu upgrade finalize` first", cell.ErrRefused)
 	}
@@ -102,6 +107,17 @@ func (s *Service) InitializeCell(ctx context.Context, name string) ([]admin.Cell
 		return []admin.Cell{{Name: name, Weight: defaultWeight, MapVersion: 1, IsSettled: true}}, nil
 	}
 	return s.waitForSettlement(ctx)
+}
+
+// requireNoRecentMismatch keeps a cell that has lost its store from starting a map of its own, in which it would create the rooms of the others again.
+func (s *Service) requireNoRecentMismatch() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if elapsed := time.Since(s.mismatchTime); elapsed < mismatchTimeout {
+		return fmt.Errorf("%w: another cell called %s ago, and its map has cell %q with an earlier store; run `rsfu cell force-remove` and `rsfu cell add` there",
+			cell.ErrRefused, elapsed.Round(time.Second), s.config.Name)
+	}
+	return nil
 }
 
 // SetCell adds a cell, or changes its weight and its addresses.

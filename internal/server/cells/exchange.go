@@ -225,6 +225,9 @@ func (s *Service) answerMessage(ctx context.Context, received message) (answered
 	case s.config.Name == "" || received.Name != s.config.Name:
 		err = fmt.Errorf("%w: setting cell of node %q is %q, expected %q", cell.ErrMismatch, s.config.Self.Name, s.config.Name, received.Name)
 	case cmp.Or(received.StoreID, storeID) != storeID:
+		s.mutex.Lock()
+		s.mismatchTime = time.Now()
+		s.mutex.Unlock()
 		err = fmt.Errorf("%w: cell %q has the store %q, but the map has %q", cell.ErrMismatch, s.config.Name, storeID, received.StoreID)
 	case received.Admin != nil:
 		answered.Admin, err = received.Admin.Execute(ctx, s.adminHandler)

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/internal/cell"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -21,8 +22,9 @@ const (
 	retryDelay = 250 * time.Millisecond
 )
 
-// RouteHello returns the node of another cell to which hello has to go, or nil for this cell. Its error is a *protocol.Error.
-func (s *Service) RouteHello(ctx context.Context, hello protocol.Hello, room string) (*protocol.Node, error) {
+// RouteHello returns the node of another cell to which hello has to go, or nil for this cell. claims are those of a join's token.
+// Its error is a *protocol.Error.
+func (s *Service) RouteHello(ctx context.Context, hello protocol.Hello, room string, claims auth.Claims) (*protocol.Node, error) {
 	if s.config.Name == "" || hello.Passive {
 		return nil, nil
 	}
@@ -30,7 +32,7 @@ func (s *Service) RouteHello(ctx context.Context, hello protocol.Hello, room str
 		_, storeID, _ := strings.Cut(hello.StoreID, ".")
 		for _, other := range s.GetState().ListOtherCells() {
 			if other.StoreID == storeID {
-				return s.selectNode(other, hello, room)
+				return s.selectNode(other, hello, room, claims)
 			}
 		}
 		return nil, nil
@@ -49,7 +51,7 @@ func (s *Service) RouteHello(ctx context.Context, hello protocol.Hello, room str
 	if err != nil {
 		return nil, newRetryError(err)
 	}
-	return s.selectNode(target, hello, room)
+	return s.selectNode(target, hello, room, claims)
 }
 
 func newRetryError(cause error) error {
@@ -73,14 +75,18 @@ func (s *Service) findCell(name string) (cell.Cell, error) {
 	return cell.Cell{}, cell.ErrMapChanging
 }
 
-// selectNode prefers this node's region. All nodes of a region name the same node for room, so that a client that asks several dials only one more.
-func (s *Service) selectNode(target cell.Cell, hello protocol.Hello, room string) (*protocol.Node, error) {
+// selectNode decides where a new room starts, because a node does not pass on a redirected join. So it follows the node and the region in
+// claims, and avoids a full node. All nodes of a region name the same node for room, so that a client that asks several dials only one more.
+func (s *Service) selectNode(target cell.Cell, hello protocol.Hello, room string, claims auth.Claims) (*protocol.Node, error) {
 	nodes := slices.DeleteFunc(slices.Clone(s.copyContact(target.StoreID).status.Nodes), func(n node) bool { return n.IsSwept })
 	if len(nodes) == 0 {
 		return nil, newRetryError(errors.New("no node of cell " + target.Name + " is known"))
 	}
 	computeRank := func(n node) (rank uint64) {
-		for _, isWorse := range []bool{slices.Contains(hello.Suspects, n.Incarnation), n.IsDraining, n.Region != s.config.Region} {
+		for _, isWorse := range []bool{
+			slices.Contains(hello.Suspects, n.Incarnation), n.IsDraining, n.Name != claims.Node, n.IsFull,
+			n.Region != cmp.Or(claims.Region, s.config.Region), n.Region != s.config.Region,
+		} {
 			if rank <<= 1; isWorse {
 				rank++
 			}

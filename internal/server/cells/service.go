@@ -55,6 +55,8 @@ type Service struct {
 	// nodes are this cell's, by incarnation. contacts are indexed by store id.
 	nodes    map[string]node
 	contacts map[string]*contact
+	// mismatchTime is that of the last call from a cell whose map has this one with another store.
+	mismatchTime time.Time
 }
 
 // node is what other cells know about a node.
@@ -63,6 +65,8 @@ type node struct {
 	Region     string `json:"region,omitempty"`
 	IsDraining bool   `json:"draining,omitempty"`
 	IsSwept    bool   `json:"swept,omitempty"`
+	// IsFull tells that the node is overloaded, or has no spare capacity.
+	IsFull bool `json:"full,omitempty"`
 }
 
 // New fails if the node's store belongs to another cell than config.Name.
@@ -107,7 +111,10 @@ func (s *Service) RecordUpdate(update store.Update) {
 		clear(s.nodes)
 	}
 	for _, record := range update.Nodes {
-		s.nodes[record.Incarnation] = node{Node: record.Node, Region: record.Region, IsDraining: record.Draining, IsSwept: record.Swept}
+		s.nodes[record.Incarnation] = node{
+			Node: record.Node, Region: record.Region, IsDraining: record.Draining, IsSwept: record.Swept,
+			IsFull: record.Overloaded || record.Load >= record.Capacity,
+		}
 	}
 	for _, incarnation := range update.RemovedNodes {
 		delete(s.nodes, incarnation)

@@ -26,7 +26,7 @@ func (n *node) joinCell(ctx context.Context, roomStore *etcdstore.Store, signali
 	signalingConfig.VerifyToken = n.credentials.verifyToken
 	signalingConfig.Redirect = func(route cluster.Route) (*protocol.Node, error) {
 		hello := route.Attach.Hello
-		if target, err := n.cells.RouteHello(n.ctx, hello, route.Room); target != nil || err != nil || hello.Join == nil {
+		if target, err := n.cells.RouteHello(n.ctx, hello, route.Room, route.Attach.Claims); target != nil || err != nil || hello.Join == nil {
 			return target, err
 		}
 		verify := refuseEarlierTokens(n.getServiceStartTime(roomStore), roomStore.GetLossTime, n.credentials.verifyToken)

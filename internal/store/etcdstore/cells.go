@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
@@ -20,6 +21,8 @@ const (
 	foreignPrefix = "rsfu/foreign-rooms/"
 	// keyPageSize is large, because etcd counts the whole range for each page.
 	keyPageSize = 10_000
+	// maxForeignWriteCount is the number of concurrent transactions on foreign records. New rooms wait for all of them.
+	maxForeignWriteCount = 16
 )
 
 // requireCreation returns the conditions of a claim of a room without an owner record.
@@ -160,8 +163,20 @@ func (s *Store) ListForeignRooms(ctx context.Context, afterRoom string) (map[str
 
 // WriteForeignRooms implements cell.Store.
 func (s *Store) WriteForeignRooms(ctx context.Context, cellRevision int64, cellsByRoom map[string]string) error {
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(maxForeignWriteCount)
+	for rooms := range slices.Chunk(slices.Sorted(maps.Keys(cellsByRoom)), store.MaxRoomBatchSize) {
+		writes.Go(func() error { return s.writeForeignBatch(ctx, cellRevision, rooms, cellsByRoom) })
+	}
+	return writes.Wait()
+}
+
+func (s *Store) writeForeignBatch(ctx context.Context, cellRevision int64, rooms []string, cellsByRoom map[string]string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	write := transaction{conditions: []clientv3.Cmp{requireRevision(cellKey, "=", cellRevision)}}
-	for _, room := range slices.Sorted(maps.Keys(cellsByRoom)) {
+	for _, room := range rooms {
 		key := foreignPrefix + room
 		operation := clientv3.OpDelete(key)
 		if cellsByRoom[room] != "" {

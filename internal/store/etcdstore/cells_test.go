@@ -1,6 +1,9 @@
 package etcdstore
 
 import (
+	"fmt"
+	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -59,4 +62,21 @@ func TestGuardDecidesWhetherACellCreatesARoom(t *testing.T) {
 	entryCount, err := s.CountBacklogEntries(ctx)
 	require.NoError(t, err)
 	require.Equal(t, 1, entryCount)
+}
+
+func TestForeignRecordsMayExceedOneTransaction(t *testing.T) {
+	s, ctx, expected := startSingleMember(t), t.Context(), map[string]string{}
+	for index := range 3*store.MaxRoomBatchSize + 1 {
+		expected[fmt.Sprint("room-", index)] = "other"
+	}
+	require.ErrorIs(t, s.WriteForeignRooms(ctx, 1, expected), store.ErrFenced)
+	require.NoError(t, s.WriteForeignRooms(ctx, 0, expected))
+	listed := map[string]string{}
+	for afterRoom := ""; len(listed) < len(expected); afterRoom = slices.Max(slices.Collect(maps.Keys(listed))) {
+		page, err := s.ListForeignRooms(ctx, afterRoom)
+		require.NoError(t, err)
+		require.NotEmpty(t, page)
+		maps.Copy(listed, page)
+	}
+	require.Equal(t, expected, listed)
 }
