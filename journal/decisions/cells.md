@@ -70,4 +70,4 @@ It models a room as present or absent. The whole-cluster simulator and the overl
 - **Exporting a released room** would shorten a retirement from 48 hours to that of the last lesson. Mark the log so that no claim succeeds, copy it with its messages, replace the home's foreign record by it, and delete the original.
   Its instance and the epochs in its batches are revisions of the old store. The same copy could save the rooms in a restored backup.
 - A join at its home costs one linearizable read at each node that it visits, and a creation one more. A watch of the foreign records would save them.
-- Settling scans the keys of all logs. That is not measured with a day's 360,000 released rooms.
+- Settling scans the keys of all logs. [The independent check](independent-check-of-cells.md) measured that with a day's 360,000.
