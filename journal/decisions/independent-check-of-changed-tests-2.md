@@ -38,7 +38,7 @@ That is known issue M23. Shedding at once if the loss exceeds what the last step
 | Change | Rule |
 | --- | --- |
 | Check 26 allows two recorders in the store | Only while one has asked for its successor. The recording test gained two assertions: the recorders overlap, and leave no gap |
-| The checker expects no packets of a track outside an announced selection | [Large rooms](../../docs/large-rooms.md). A selection must be full, hold subscribed and unmuted tracks, and be in a room that has had over 50 sessions. The checker does not judge who is selected, and still accepts `room_full` above 100 sessions |
+| The checker expects no packets of a track outside an announced selection | [Large rooms](../../docs/large-rooms.md). A selection must be full, hold subscribed and unmuted tracks, and be in a room that has had over 50 sessions. A track that leaves it counts as playing for the same margin as after an unsubscription. The checker does not judge who is selected, and still accepts `room_full` above 100 sessions |
 | A packet may come through two nodes | Only around a recorded move of its publisher's transport. A subscriber must still get it once, and a moved video must now be complete |
 | Webhooks may lack `muted_by` | Only in a run that starts before the finalization |
 | A message's audience depends on the groups | With no assignment the rule is the old one |
@@ -54,9 +54,12 @@ The split of the checker's room changed no rule: without receivers and comments,
 
 ## New tests that use real time
 
-They ran on three cores of a machine with a load of 70 to 150. The moving transport's tests in `tests/clients` passed 10 of 10 runs.
-Those of regions, cells, groups, large rooms and quality, and the new browser tests, passed their one to three runs each.
+They ran on three cores of a machine with a load of 30 to 150. The moving transport's tests in `tests/clients` passed 10 of 10 runs.
+The new browser tests in Chromium passed their 4 to 6 runs each, those of `tests/admin` and `tests/recording` 5, those of `tests/upgrade` 3, and the fault tests `lost-region` and `moving-transports` 6.
 
-Two tests of `internal/forward/takeover_test.go` failed in one of 8 runs under the race detector, one with keyframe requests and one without a pin. About 350 more runs of each passed, so a lack of CPU time was not the cause.
+`large-room` failed in one of those 6 runs, in which a stress test under the race detector shared its cores. Its clients fell 770 ms behind, the node dropped late packets, and the room was evacuated before its crash.
+That is known issue M2, and the test is unchanged. Alone on those cores, all 26 scenarios passed, and its clients were 17 ms behind (p99).
+
+Two tests of `internal/forward/takeover_test.go` failed in one of 8 runs under the race detector, one with keyframe requests and one without a pin, at about the time of a 17 s stall of the machine. About 350 more runs of each passed, so a lack of CPU time was not the cause.
 Stopping the process reproduced both symptoms: for 0.6 s never, and for 1.5 s in 3 of 6 runs of that file's tests. A node drops video that has waited for 750 ms, and these tests' cameras send no keyframe then.
 Their engines now keep that video, and the assertions are unchanged. With a stop of 1.5 s about every 2 s, 175 of 176 runs pass. The other lost packets right after a move, which was not examined.
