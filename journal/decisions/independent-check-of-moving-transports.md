@@ -9,7 +9,7 @@ It decrypts every datagram of the run's own clients with pion, and has its own m
 
 The harness also got regions, an upgrade with a rollback, an operator, lossy links, simulcast and a camera of 1,000 packets a second. The rows marked † used throwaway programs on the public SDK and the admin API.
 
-Seeds 101 to 124 ran for 60 to 200 s each, on 3 to 6 nodes, while the features were still changing.
+Seeds 101 to 127 ran for 60 to 300 s each, on 3 to 6 nodes, while the features were still changing. Seeds 131 to 135 then ran at three commits. The audit decrypted over 27 million media packets.
 
 ## Promises and results
 
@@ -41,6 +41,29 @@ Seeds 101 to 124 ran for 60 to 200 s each, on 3 to 6 nodes, while the features w
 | **The Go SDK passed a node's skipped numbers to the application.** On a moving transport, two consecutive packets were 16,300 numbers apart | 17 reported violations of check 8 in four runs. `TestNumbersThatANodeSkipsDoNotReachTheApplication` | The splicer omits a gap that is too long for any repair. A browser still sees it |
 | The SDK's trace reported a transport as closed, and then an offer on it | Check 16, when a welcome preceded `move` | The trace reports the move first |
 
+## Failures that remain
+
+None of these lost an acknowledged change or leaked media.
+
+| Seed | Violation | Cause |
+| --- | --- | --- |
+| 126 | Check 3: an owner only after 14.7 s | A region and the owner were killed, and the standby lost the store just after its claim. The other nodes still redirected to it 7 s later, when the whole store stopped for 7 s more. This is O42. Why they did not claim sooner is not known |
+| 127 | Check 3: served after 5.3 and 6.5 s | The owner's signaling port was blocked, and within 1.3 s another node was paused or isolated. The client waited for that node. This is O42 too |
+| 131, 133 and 135 at 86c5874e | Checks 3 and 8, including one packet that was recorded after its client's leave | The three clusters and their test processes stalled in the same 17 s. That packet had been sent 7 s before the leave, and its callback was presumably in progress |
+| 135 at 936cf83f | Check 8: 36 violations. The listed ones are gaps of up to 4.4 s in one microphone, in a room of 56 | Five clusters shared the cores. The owner reported an overload at that moment, packets were over 1 s late, and the pause that was examined was announced after the checker's margin |
+
+## The last check
+
+At 715974ef, after the last fix, these five runs had no violation, and neither had the programs for cells, for the limits of a large room and for the signaling of groups. Each run had `-groups -wire`. The last one ran after the others, so that its node had the CPU time.
+
+| Seed | Further flags | `-faults` |
+| --- | --- | --- |
+| 131 | `-duration 150s -nodes 4 -largest-room 7 -fast-camera -loss 0.03 -hedged-audio -operator -node-flags=--moving-transport` | Kills, pauses and restarts of owners and standbys, cuts between them, and the operator |
+| 132 | `-duration 150s -nodes 5 -rooms 4 -largest-room 8 -recorders -relays -simulcast` | All |
+| 133 | `-duration 150s -nodes 6 -regions 3 -largest-room 7 -operator` | Regions, clients and the operator |
+| 134 | `-duration 150s -nodes 4 -largest-room 7 -recorders -previous-binary rsfu-0.3.0 -node-flags=--moving-transport` | Kills, pauses, cuts between replicas, and clients |
+| 135 | `-duration 100s -nodes 4 -rooms 1 -largest-room 56` | As 131, without the operator |
+
 ## Each rule can fail
 
 | Mutation of the node | Violations in 45 s |
@@ -62,5 +85,5 @@ Seeds 101 to 124 ran for 60 to 200 s each, on 3 to 6 nodes, while the features w
 - Browsers. The code that reuses their receivers in a large room was only read.
 - Media over TCP, which the capture does not see, and the packets that an emulated link drops.
 - More than 120 participants with flowing media.
-- A reduction for lack of CPU time. One load run had a full link, a crash and a pause with moving transports. It violated only the rule that a video packet comes through one node: the checker allows a resend within 1 s of a move, and there it came after 1.7 s.
-- A cell that loses its store, and the stored standby, which does not exist yet.
+- A reduction for lack of CPU time. One load run had a full link, a crash and a pause with moving transports. It had 10 violations. The three that the report lists are of the rule that a video packet comes through one node: the checker allows a resend within 1 s of a move, and there it came after 1.7 s.
+- A cell that loses its store, and the SDKs of 0.3.0.
