@@ -37,6 +37,7 @@ export class Relay {
   #udpRelays = new Map();
   #cleanups = [];
   #addressIndex = 0;
+  #isStopped = false;
 
   static async start(nodeUrls) {
     const relay = new Relay();
@@ -45,6 +46,7 @@ export class Relay {
   }
 
   stop() {
+    this.#isStopped = true;
     for (const runCleanup of this.#cleanups) runCleanup();
   }
 
@@ -125,6 +127,8 @@ export class Relay {
 
   /** Returns the port that leads to `nodePort`. */
   #getUdpPort(nodePort) {
+    // A message that was delayed past `stop` must not open a socket, which would keep the process running.
+    if (this.#isStopped) return nodePort;
     if (!this.#udpRelays.has(nodePort)) {
       const udpRelay = new UdpRelay();
       const port = udpRelay.listen(Number(nodePort), {
