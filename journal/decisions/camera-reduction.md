@@ -46,4 +46,6 @@ c543c8a shared its first minute with the remains of a failed run on two hosts. I
 ## Costs
 - A noisy host lowers its cameras without a fault. `rsfu_media_video_reduction_percent` shows it.
 - If the cameras ignore the limit, a link that a takeover fills is shed after about 1.2 s instead of 0.6 s.
+  An independent review showed that this also held for an excess that no reduction reaches. A loss of 45% after a rise by half is therefore shed at once, which only the model has tested.
+  A takeover that hedged audio announced still waits (M23): on real links, its burst lost up to 52% for 0.6 s on a node that then carried all of it.
 - A trial of 700 ms for a backlog of up to 400 ms would have spared the stalled host above. It let the model's delay reach 806 ms in a real overload, so the bound is 200 ms.

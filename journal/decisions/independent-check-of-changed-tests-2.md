@@ -24,7 +24,7 @@ The reduction is documented, but its cost was not. In that test's model the link
 | Now, with cameras that follow their limit | 1.4 s | 52% |
 | Now, with cameras that ignore it | 1.4 s | 68% |
 
-That is known issue M23. Shedding at once if the loss exceeds what the last step can save might fix it, and has not been tried.
+The controller then got [a rule for such a surge](camera-reduction.md#costs), and the test its original limit. Known issue M23 is what remains.
 
 | Change | What is lost |
 | --- | --- |

@@ -128,7 +128,7 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	retransmissionRate := float64(sample.RetransmittedPackets-previous.RetransmittedPackets) / elapsed.Seconds()
 	hedgedRate := float64(sample.HedgedPackets-previous.HedgedPackets) / elapsed.Seconds()
 	repairRate := retransmissionRate + hedgedRate
-	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive, c.reduction.isExhausted(now))
+	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive, &c.reduction)
 	c.reduction.update(now, max(c.cpu.getPressure(), c.link.getPressure(now), predictTakeoverPressure(sent.packets, hedgedRate)))
 	c.fullLink.update(now, c.link.detector.hasLastingEvidence(now), c.reduction.getReduction())
 

@@ -282,14 +282,12 @@ func TestLinkThatIsSlowForSecondsIsNotReportedAsFull(t *testing.T) {
 	assert.Zero(t, total.overloadTime)
 }
 
-func TestRiseOfTheOutputIsReducedAtOnceAndThenShedButNotBelowTheProvenRate(t *testing.T) {
+func TestRiseOfTheOutputIsShedAtOnceButNotBelowTheProvenRate(t *testing.T) {
 	t.Parallel()
 	node, fullOutput := startSchool()
 	node.linkCapacity.packets = 0.7 * fullOutput.packets // The takeover also slows the hosts.
 	node.addSchool()
-	node.runFor(600 * time.Millisecond)
-	require.InDelta(t, videoReductions[lastStep], node.directive.VideoReduction, 0)
-	node.runFor(800 * time.Millisecond) // These cameras ignore the reduction.
+	node.runFor(800 * time.Millisecond)
 	require.True(t, node.directive.IsActive)
 	node.linkCapacity.packets = 1.5 * fullOutput.packets
 	require.Greater(t, node.output.packets, 0.8*fullOutput.packets)

@@ -11,6 +11,10 @@ const (
 	quickWindowCount = 2
 	// From minOverflowLoss on, repairs are suspended.
 	minOverflowLoss = 0.1
+	// minSurgeLoss is more than a reduction of the cameras saves. It needs no trial after a rise to minSurgeRatio times the
+	// provenRate, which the return of their bitrate does not reach.
+	minSurgeLoss  = 0.45
+	minSurgeRatio = 1.5
 	// suspicionTime outlasts the window that follows one with excessive loss.
 	suspicionTime = minLossWindow + UpdateInterval
 	// A subscriber's feedback can show loss or a queue evidenceLead earlier than a window does.
@@ -70,10 +74,10 @@ func (d *linkDetector) tolerateLoss(until time.Time, loss float64) {
 	d.toleratedUntil, d.toleratedLoss = until, loss
 }
 
-// getRequiredWindowCount takes as followsReduction that no window has been without excessive loss since the last reduction.
-func (d *linkDetector) getRequiredWindowCount(followsReduction bool) int {
+// getRequiredWindowCount takes as isUrgent a surge, or that no window has been without excessive loss since the last reduction.
+func (d *linkDetector) getRequiredWindowCount(isUrgent bool) int {
 	switch {
-	case followsReduction:
+	case isUrgent:
 		return quickWindowCount
 	case d.hasOutputRisen():
 		return riseWindowCount
@@ -137,6 +141,11 @@ func (d *linkDetector) getEvidenceStart(now time.Time) time.Time {
 	default:
 		return time.Time{}
 	}
+}
+
+// isSurge reports whether a rise of the output explains loss, and only shedding can end it.
+func (d *linkDetector) isSurge(loss float64) bool {
+	return loss >= minSurgeLoss && d.hasOutputRisen() && d.originals.computeMedian().packets >= minSurgeRatio*d.proven.getRate().packets
 }
 
 func (d *linkDetector) hasOutputRisen() bool {

@@ -23,15 +23,3 @@ func TestKnownIssueFluctuatingOverloadPausesVideoRepeatedly(t *testing.T) {
 	require.GreaterOrEqual(t, maxCount, 5)
 	require.Greater(t, shedTime, 21*time.Second)
 }
-
-// The link carries 35% of the output, which no reduction reaches. The controller waits for the reduction's effect anyway.
-func TestKnownIssueReductionPostponesTheSheddingOfALargeExcess(t *testing.T) {
-	t.Parallel()
-	node, fullOutput := startSchool()
-	node.followsReduction, node.linkCapacity.packets = true, 0.7*fullOutput.packets
-	node.addSchool()
-	node.runFor(600 * time.Millisecond)
-	counts := node.runFor(600 * time.Millisecond)
-	require.Zero(t, counts.shedTime)
-	require.Greater(t, counts.getLoss(), 0.5)
-}

@@ -49,13 +49,14 @@ type linkGovernor struct {
 	probe       linkProbe
 }
 
-// update takes the directive under which the rooms have reported their demands and allocation. It starts a limit only if mayShed.
-func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, directive Directive, mayShed bool) {
+// update takes the directive under which the rooms have reported their demands and allocation. It starts a limit only once reduction is
+// exhausted, or for a surge that reduction has not anticipated.
+func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, directive Directive, reduction *reductionGovernor) {
 	g.bits.audioWeight, g.packets.audioWeight = 1, packetAudioWeight
 	if g.detector.addSample(sample); g.isSettling(now) {
 		g.detector.window.restart(now)
 	} else if shared, isComplete := g.detector.takeWindow(now); isComplete {
-		if excess := g.addWindow(now, shared, mayShed || g.limit.IsActive); excess > 0 {
+		if excess := g.addWindow(now, shared, reduction); excess > 0 {
 			g.handleCongestion(now, excess, rooms, allocation)
 		}
 	}
@@ -114,12 +115,14 @@ func (g *linkGovernor) getRevocationStart(now time.Time) time.Time {
 }
 
 // addWindow returns the result of linkDetector.addWindow.
-func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback, mayShed bool) (excess float64) {
+func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback, reduction *reductionGovernor) (excess float64) {
 	isExcessive := g.detector.isExcessive(now, shared, g.limit.IsActive)
 	if g.probe.addWindow(now, shared.queueDelay, isExcessive) {
 		return 0
 	}
-	requiredCount := g.detector.getRequiredWindowCount(g.futileCount > 0)
+	isSurge := g.detector.isSurge(shared.loss) && !reduction.followsTakeover(now)
+	requiredCount := g.detector.getRequiredWindowCount(g.futileCount > 0 || isSurge)
+	mayShed := g.limit.IsActive || isSurge || reduction.isExhausted(now)
 	if excess = g.detector.addWindow(now, shared, isExcessive, requiredCount, mayShed); excess == 0 && !isExcessive {
 		g.futileCount = 0
 	}

@@ -28,6 +28,8 @@ type reductionGovernor struct {
 	step int
 	// The step last rose at reducedAt and fell at restoredAt. It may fall again at restoresAt.
 	reducedAt, restoredAt, restoresAt time.Time
+	// takeoverAt is the time of the last takeoverPressure.
+	takeoverAt time.Time
 	// isInsufficient lasts from evidence that the last step has not ended until the step falls.
 	isInsufficient bool
 }
@@ -73,7 +75,7 @@ func (g *reductionGovernor) update(now time.Time, evidence pressure) {
 		g.step, g.reducedAt = step, now
 	}
 	if evidence == takeoverPressure {
-		g.reducedAt = now.Add(takeoverDelay)
+		g.reducedAt, g.takeoverAt = now.Add(takeoverDelay), now
 	}
 	switch {
 	case evidence == limitPressure:
@@ -86,6 +88,11 @@ func (g *reductionGovernor) update(now time.Time, evidence pressure) {
 }
 
 func (g *reductionGovernor) getReduction() float64 { return videoReductions[g.step] }
+
+// followsTakeover reports whether loss may be that of an anticipated takeover's burst, which passes without shedding.
+func (g *reductionGovernor) followsTakeover(now time.Time) bool {
+	return now.Sub(g.takeoverAt) < reductionHoldTime
+}
 
 // isExhausted reports whether the feedback shows the effect of the last step.
 func (g *reductionGovernor) isExhausted(now time.Time) bool {

@@ -148,3 +148,13 @@ func TestReductionCountsAsInsufficientOnlyOnceInheritedCamerasFollowIt(t *testin
 	require.False(t, governor.isExhausted(startTime.Add(time.Second)))
 	require.True(t, governor.isExhausted(startTime.Add(1500*time.Millisecond)))
 }
+
+// The link carries 35% of the output, which no reduction reaches.
+func TestSurgeIsShedWithoutWaitingForTheReduction(t *testing.T) {
+	t.Parallel()
+	node, fullOutput := startSchool()
+	node.followsReduction, node.linkCapacity.packets = true, 0.7*fullOutput.packets
+	node.addSchool()
+	node.runFor(800 * time.Millisecond)
+	require.True(t, node.directive.IsActive)
+}
