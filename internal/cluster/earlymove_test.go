@@ -3,10 +3,12 @@ package cluster_test
 import (
 	"strconv"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/cluster"
+	nodecapacity "github.com/wovenleaf/rsfu/internal/cluster/capacity"
 	"github.com/wovenleaf/rsfu/internal/cluster/health"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -14,7 +16,7 @@ import (
 
 func TestEarlySilenceMovesOnlyARoomWhoseTransportsAllMove(t *testing.T) {
 	early := cluster.NodeLate{Incarnation: peerA.Incarnation, Silence: health.EarlySilenceTimeout, IsEarlySilence: true}
-	for _, report := range []replica.Report{{}, {CanMove: true, HasSingleLinkClient: true}} {
+	for _, report := range []replica.Report{{}, {ExpectsMove: true, HasSingleLinkClient: true}} {
 		f := newFixture(t, peerA, peerB)
 		f.sendReport(f.becomeStandby(roomName, peerA), report)
 		f.stepAgent(early)
@@ -22,7 +24,7 @@ func TestEarlySilenceMovesOnlyARoomWhoseTransportsAllMove(t *testing.T) {
 	}
 
 	f := newFixture(t, peerA, peerB)
-	f.sendReport(f.becomeStandby(roomName, peerA), replica.Report{CanMove: true})
+	f.sendReport(f.becomeStandby(roomName, peerA), replica.Report{ExpectsMove: true})
 	f.stepAgent(cluster.NodeLate{Incarnation: peerA.Incarnation, Silence: health.EarlySilenceTimeout})
 	f.requireNoClaim()
 	f.stepAgent(early)
@@ -33,21 +35,38 @@ func TestEarlySilenceMovesOnlyARoomWhoseTransportsAllMove(t *testing.T) {
 func TestStandbyWithoutCapacityForTheResendUsesTheSecondLinks(t *testing.T) {
 	// A room without a measured load counts as 50, and its resend as three times that.
 	const fittingRoomCount = capacity / 150
+	otherLate := cluster.NodeLate{Incarnation: peerB.Incarnation, Silence: health.EarlySilenceTimeout}
 	for name, test := range map[string]struct {
-		roomCount                   int
-		isOverloaded, lacksCapacity bool
+		roomCount int
+		// shedPackets has the total of each sample.
+		shedPackets   []uint64
+		inputs        []cluster.Input
+		lacksCapacity bool
 	}{
-		"spare capacity": {roomCount: fittingRoomCount},
-		"too many rooms": {roomCount: fittingRoomCount + 1, lacksCapacity: true},
-		"overloaded":     {roomCount: 1, isOverloaded: true, lacksCapacity: true},
+		"spare capacity":                  {roomCount: fittingRoomCount},
+		"too many rooms":                  {roomCount: fittingRoomCount + 1, lacksCapacity: true},
+		"overloaded":                      {roomCount: 1, inputs: []cluster.Input{cluster.MediaOverload{Overloaded: true}}, lacksCapacity: true},
+		"reduced cameras":                 {roomCount: 1, shedPackets: []uint64{10, 20}, lacksCapacity: true},
+		"a reduction that has just begun": {roomCount: 1, shedPackets: []uint64{10, 10, 20}},
+		"another silent node":             {roomCount: 1, inputs: []cluster.Input{otherLate}, lacksCapacity: true},
+		"another crashed node":            {roomCount: 1, inputs: []cluster.Input{cluster.NodeSuspected{Incarnation: peerB.Incarnation, HasCrashed: true}}, lacksCapacity: true},
+		"another node that was late":      {roomCount: 1, inputs: []cluster.Input{otherLate, cluster.NodeLate{Incarnation: peerB.Incarnation}}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			prepareFixture := func() *fixture {
 				f := newFixture(t, peerA, peerB)
 				for index := range test.roomCount {
-					f.sendReport(f.becomeStandby(strconv.Itoa(index), peerA), replica.Report{CanMove: true})
+					f.sendReport(f.becomeStandby(strconv.Itoa(index), peerA), replica.Report{ExpectsMove: true})
 				}
-				f.stepAgent(cluster.MediaOverload{Overloaded: test.isOverloaded})
+				for index, shedPackets := range test.shedPackets {
+					f.stepAgent(cluster.UsageSample{
+						Uptime: time.Duration(index+1) * nodecapacity.SampleInterval,
+						Node:   nodecapacity.NodeSample{Cores: 16, Traffic: nodecapacity.Traffic{ShedPackets: shedPackets}},
+					})
+				}
+				for _, input := range test.inputs {
+					f.stepAgent(input)
+				}
 				return f
 			}
 

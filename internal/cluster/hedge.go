@@ -24,7 +24,11 @@ func (input NodeLate) applyTo(a *Agent) { a.recordLateness(input) }
 
 func (a *Agent) recordLateness(input NodeLate) {
 	// A silent media port is reported with health.LateTimeout, however long it lasts.
-	if node := a.directory.nodes[input.Incarnation]; node != nil && input.Silence > health.LateTimeout {
+	node := a.directory.nodes[input.Incarnation]
+	if node != nil {
+		node.isLate = input.Silence > health.LateTimeout
+	}
+	if node != nil && node.isLate {
 		node.lateSince = a.uptime - input.Silence
 		if node.isSuspected && input.Silence >= movedRoomSilenceTimeout {
 			a.activateStandbys(input.Incarnation, store.ClaimSuspected, input.Silence)
@@ -48,7 +52,7 @@ func (a *Agent) recordLateness(input NodeLate) {
 	}
 }
 
-// moveRoomsEarly activates those of the standbys names whose move costs no keyframe and no packet. Their owner may only be
+// moveRoomsEarly activates those of the standbys names whose move usually costs no keyframe and no packet. Their owner may only be
 // late, so that needs the budget, and a cluster in which no node stalls.
 func (a *Agent) moveRoomsEarly(names []string) {
 	standbys := make([]*localReplica, len(names))
@@ -60,7 +64,7 @@ func (a *Agent) moveRoomsEarly(names []string) {
 	}
 	for _, name := range names {
 		local, hasUsualTimeout := a.replicas[name], a.takeovers.getSilenceTimeout(a.directory.getOwner(name)) == health.SilenceTimeout
-		if local.report.CanMove && !local.report.HasSingleLinkClient && hasUsualTimeout && a.takeovers.tryOptionalClaim(name) {
+		if local.report.ExpectsMove && !local.report.HasSingleLinkClient && hasUsualTimeout && a.takeovers.tryOptionalClaim(name) {
 			a.activateStandby(local, store.ClaimEvacuation)
 		}
 	}

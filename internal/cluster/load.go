@@ -14,9 +14,6 @@ const (
 	// newRoomLoad stands for a room whose size is still unknown.
 	newRoomLoad     = 50
 	significantLoad = planner.SignificantLoad
-	// resendLoadFactor is the load of a room whose transports have just moved, relative to its usual one: its media, the
-	// outage's, and the copies of that on long paths.
-	resendLoadFactor = 3
 )
 
 // UsageSample is the Input that a driver delivers in every capacity.SampleInterval.
@@ -50,6 +47,7 @@ type loadTracker struct {
 	joins                    capacity.JoinPacer
 	// sampledAt is the last UsageSample.Uptime.
 	sampledAt time.Duration
+	shedding  sheddingHistory
 }
 
 func newLoadTracker(shared *view, standbys *standbyChooser) *loadTracker {
@@ -71,17 +69,6 @@ func (l *loadTracker) isSaturated() bool {
 	return l.meter.IsSaturated(l.getExpectedLoad()) || l.joins.IsBacklogged(l.now)
 }
 
-// canResendOutages reports whether the node has the spare capacity to continue the transports of those standbys that can activate.
-func (l *loadTracker) canResendOutages(standbys []*localReplica) bool {
-	load := l.getExpectedLoad()
-	for _, local := range standbys {
-		if local.canActivate() {
-			load += resendLoadFactor * l.predictRoomLoad(local.id.Room)
-		}
-	}
-	return !l.overloaded && load <= l.getCapacity()
-}
-
 func (l *loadTracker) reserveJoin(joiner capacity.Joiner) (admissionTime time.Time, isReserved bool) {
 	return l.joins.ReserveJoin(l.now, joiner)
 }
@@ -93,6 +80,7 @@ func (l *loadTracker) recordSample(sample UsageSample) (isRecorded bool) {
 		return false
 	}
 	l.sampledAt = sample.Uptime
+	l.shedding.recordSample(sample.Node.Traffic.ShedPackets)
 	for name, local := range l.replicas {
 		current, isSampled := sample.Rooms[local.id]
 		if running := l.running[name]; isSampled && running != nil {

@@ -30,6 +30,8 @@ type nodeEntry struct {
 	suspectedAt time.Time
 	// lateSince is the start of the last silence that a NodeLate has reported.
 	lateSince time.Duration
+	// isLate tells that the last NodeLate has reported such a silence.
+	isLate bool
 	// isHeard is the value of the last NodeHeard.
 	isHeard bool
 	// roundTrip is that of the last NodeMeasured, or 0.

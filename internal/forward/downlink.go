@@ -160,7 +160,7 @@ func (d *downlink) retransmitPacket(sequenceNumber uint16, isSpeculative bool) {
 	if d.track.source == nil || !p.router.isPermitted || !d.Stream().IsVideo() && p.session.Estimator.IsQueueing() {
 		return
 	}
-	if !p.shedding.repairs.AllowsRepair(&p.router.shedding.directive, d.Stream().IsVideo()) || d.repairFromPacer(sequenceNumber) {
+	if !d.allowsRepair() || d.repairFromPacer(sequenceNumber) {
 		return
 	}
 	if packet, ok := d.Retransmit(p.router.now, sequenceNumber, &d.track.source.cache, &p.session.RetransmissionBudget); ok && d.mayRepeat(packet.Index) {

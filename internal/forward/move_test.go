@@ -447,6 +447,34 @@ func TestOverloadedStandbyResendsOnlyAudio(t *testing.T) {
 	require.Len(t, s.subscribers[0].audio, int(s.publisher.audioCount)-3)
 }
 
+// The hedged audio of a large takeover makes a node reduce its cameras and ration its repairs, however much capacity it has.
+func TestPrecautionsOfATakeoverDoNotDelayItsOutage(t *testing.T) {
+	t.Parallel()
+	s, advanceCount := newMoveSimulation(t, 1, 0), 0
+	controller := &s.standby.engine.overload.controller
+	controller.Update(s.now.Add(-overload.UpdateInterval), overload.NodeSample{SpareTime: time.Hour})
+	controller.Update(s.now, overload.NodeSample{SentPackets: 10_000, HedgedPackets: 10_000, SpareTime: 2 * time.Hour})
+	require.True(t, controller.GetDirective().RationsRepairs)
+	require.Positive(t, controller.GetDirective().VideoReduction)
+
+	const lostCount = 12
+	lostNumbers := map[[2]byte]bool{}
+	s.subscribers[0].isLost = func(datagram []byte) bool {
+		if datagram[1] == advancePayloadType {
+			advanceCount++
+			return false
+		}
+		number := [2]byte(datagram[2:])
+		isLost := advanceCount > 0 && transport.ReadSSRC(datagram) == 200 && len(lostNumbers) < lostCount && !lostNumbers[number]
+		if isLost {
+			lostNumbers[number] = true
+		}
+		return isLost
+	}
+	s.requireUninterrupted(func() { s.crashAndTakeOver(260 * time.Millisecond) })
+	require.Equal(t, 3*(2+3), advanceCount, "the video's first flight is doubled")
+}
+
 func TestOverloadedOwnerPostponesItsReclaim(t *testing.T) {
 	t.Parallel()
 	s := newMoveSimulation(t, 1, 180)

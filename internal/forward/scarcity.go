@@ -1,6 +1,13 @@
 package forward
 
-import "github.com/wovenleaf/rsfu/internal/rtc/overload"
+import (
+	"time"
+
+	"github.com/wovenleaf/rsfu/internal/rtc/overload"
+)
+
+// unrationedRepairPeriod covers the resend of an outage and one repair of it, on a path with a round trip of 200 ms.
+const unrationedRepairPeriod = 600 * time.Millisecond
 
 // A move sends more packets than a change to the second links does: the outage, and the advance packets. On a node without spare
 // capacity they cause the loss that makes them repeat. journal/decisions/stream-state.md has the run that showed that.
@@ -16,8 +23,14 @@ func (r *router) isCapacityScarce() bool {
 	return isOverloaded(directive) || directive.RationsRepairs || directive.VideoReduction > 0
 }
 
-// maySendTwice reports whether a move may duplicate packets against their loss. RationsRepairs does not prevent it, because
-// lossy clients alone cause that, and they need the duplicates most.
-func (r *router) maySendTwice() bool {
-	return !isOverloaded(&r.shedding.directive) && r.shedding.directive.VideoReduction == 0
+// maySendTwice reports whether a move may duplicate packets against their loss. The precautions do not prevent it, because the
+// hedged audio of any large takeover causes them. A node that has taken them before does not move transports.
+func (r *router) maySendTwice() bool { return !isOverloaded(&r.shedding.directive) }
+
+// allowsRepair reports whether d may retransmit a packet. The node's rationing does not apply to a takeover's outage, where
+// each refusal delays a picture by a round trip.
+func (d *downlink) allowsRepair() bool {
+	p, o := d.peer, d.track.source.outage
+	return p.shedding.repairs.AllowsRepair(&p.router.shedding.directive, d.Stream().IsVideo()) ||
+		o != nil && p.router.now.Sub(o.inheritedAt) < unrationedRepairPeriod && p.router.maySendTwice()
 }

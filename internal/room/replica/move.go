@@ -99,10 +99,14 @@ func (m *mover) findObstacle(sessions []*session, epoch int64) (reason string) {
 	return reason
 }
 
-// canMove returns Report.CanMove.
-func (m *mover) canMove(sessions []*session, epoch int64) bool {
+// describeMovability returns Report.CanMove and Report.ExpectsMove.
+func (m *mover) describeMovability(sessions []*session, epoch int64) (canMove, expectsMove bool) {
 	hasLink := func(session *session) bool { return m.inheritances.findInheritance(session, epoch) != nil }
-	return len(m.inheritances) > 0 && slices.ContainsFunc(sessions, hasLink) && m.findObstacle(sessions, epoch) == ""
+	if len(m.inheritances) == 0 || !slices.ContainsFunc(sessions, hasLink) {
+		return false, false
+	}
+	reason := m.findObstacle(sessions, epoch)
+	return reason == "", reason == "" || reason == reasonUnconfirmed
 }
 
 // findObstacle returns why the node cannot continue transports, or "".

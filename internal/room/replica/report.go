@@ -33,6 +33,8 @@ type Report struct {
 	IsNegotiating bool
 	// CanMove tells that an activation would continue the transports of all clients that have a link here.
 	CanMove bool
+	// ExpectsMove is CanMove, and also holds while a client has not confirmed the owner's last negotiation.
+	ExpectsMove bool
 	// HasSingleLinkClient tells that a session that is connected to the owner has no link here.
 	HasSingleLinkClient bool
 	// Waiting are the sessions whose clients look for an owner. SilentCount of them receive nothing from the
@@ -62,7 +64,8 @@ func (r *Replica) publishReport() {
 	previous := r.reported
 	if report.Position != previous.Position || report.IsOwner != previous.IsOwner || report.Size != previous.Size ||
 		report.IsNegotiating != previous.IsNegotiating || report.HasSingleLinkClient != previous.HasSingleLinkClient ||
-		report.CanMove != previous.CanMove || report.HeardID != previous.HeardID || !bytes.Equal(report.Quality, previous.Quality) ||
+		report.CanMove != previous.CanMove || report.ExpectsMove != previous.ExpectsMove ||
+		report.HeardID != previous.HeardID || !bytes.Equal(report.Quality, previous.Quality) ||
 		!maps.Equal(report.LinkLimits, previous.LinkLimits) || !slices.Equal(report.SpeakerOrder, previous.SpeakerOrder) ||
 		report.SilentCount != previous.SilentCount || report.IsOwnerSilent != previous.IsOwnerSilent || !slices.Equal(report.Waiting, previous.Waiting) {
 		r.reported, r.effects.Report = report, &report
@@ -71,7 +74,8 @@ func (r *Replica) publishReport() {
 
 func (r *Replica) describeLinks(report *Report) {
 	report.HeardID = r.awaited.heardID
-	report.IsNegotiating, report.CanMove = r.awaitsConfirmations(), r.mover.canMove(r.sessions, r.position.Epoch)
+	report.IsNegotiating = r.awaitsConfirmations()
+	report.CanMove, report.ExpectsMove = r.mover.describeMovability(r.sessions, r.position.Epoch)
 	canServeSilentClient := false
 	for _, session := range r.sessions {
 		if session.connection == nil {
