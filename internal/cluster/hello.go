@@ -143,6 +143,8 @@ func (r *router) deliverHello(running *runningRoom, attach replica.Attach) {
 
 func (r *router) routeFirstJoin(name string, held *heldHello, needs *routeNeeds) (done bool) {
 	switch target, err := r.host.placeRoom(name, held.Attach); {
+	case target.Name != held.Claims.Node && r.mayLackPinnedNode(held):
+		return false
 	case err != nil:
 		r.refuseHello(held, err)
 	case target != r.self:
@@ -154,6 +156,13 @@ func (r *router) routeFirstJoin(name string, held *heldHello, needs *routeNeeds)
 		return false
 	}
 	return true
+}
+
+// mayLackPinnedNode reports whether the node that the token of held names may have registered, or ended a drain, before the client
+// connected, without this node's watch having delivered that yet.
+func (r *router) mayLackPinnedNode(held *heldHello) bool {
+	return held.Claims.Node != "" && !held.Hello.Redirected && r.uptime-held.arrivedAt < maxDirectoryAge &&
+		r.leases.GetLastRequestTime(r.directory.revision).Before(held.AcceptedAt)
 }
 
 // passOnFirstJoin sends the first join of a room from this saturated node to one with spare capacity. Only the node that its token names

@@ -174,3 +174,27 @@ func TestPlacementSkipsTheMostLoadedOrADrainingNode(t *testing.T) {
 func TestPlacementUsesTheNodeInTheToken(t *testing.T) {
 	require.Equal(t, map[string]int{peerB.Name: 300}, newFixture(t, peerA, peerB).placeRooms(peerB.Name))
 }
+
+func TestPlacementWaitsForTheRecordOfANodeThatHasJustRegistered(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.isWatchStalled = true
+	f.addPeer(peerB)
+	id := f.sendJoin(roomName, peerB.Name)
+	f.advanceTime(4 * tick)
+	f.requireNoClaim()
+	require.Nil(t, f.getLastMessage(id).Redirect)
+
+	f.isWatchStalled = false
+	f.stepAgent()
+	require.Equal(t, peerB.Node, f.getLastMessage(id).Redirect.Node)
+}
+
+func TestPlacementIgnoresAnUnknownNodeInTheToken(t *testing.T) {
+	for isWatchStalled, maxDelay := range map[bool]time.Duration{false: 3 * tick, true: 600 * time.Millisecond} {
+		f := newFixture(t)
+		f.isWatchStalled = isWatchStalled
+		f.sendJoin(roomName, "unknown")
+		f.advanceTime(maxDelay)
+		f.requireClaim(store.ClaimCreate)
+	}
+}

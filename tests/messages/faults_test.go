@@ -134,8 +134,11 @@ func TestOwnerThatIsCutOffRelaysNoLossyMessageAfterAConfirmedBan(t *testing.T) {
 	tutor, sender, receiver := c.joinRoom("tutor"), c.joinRoom("sender"), c.joinRoom("receiver")
 	sender.BlockSignaling(c.Nodes[1:]...)
 	receiver.BlockSignaling(c.Nodes[1:]...)
-	require.NoError(t, sender.SendLossy(newChat("before")))
-	waiter.WaitUntil(t, "a lossy message arrives", func() bool { return len(copyRecords(receiver, &receiver.wire)) > 0 })
+	// A lossy message is dropped while either session resumes, as after a stall of the machine.
+	waiter.WaitUntil(t, "a lossy message arrives", func() bool {
+		require.NoError(t, sender.SendLossy(newChat("before")))
+		return len(copyRecords(receiver, &receiver.wire)) > 0
+	})
 
 	gates.ToPeers.Block()
 	gates.FromPeers.Block()
@@ -146,7 +149,7 @@ func TestOwnerThatIsCutOffRelaysNoLossyMessageAfterAConfirmedBan(t *testing.T) {
 		require.NoError(t, sender.SendLossy(newChat("after")))
 		time.Sleep(25 * time.Millisecond)
 	}
-	require.Equal(t, []string{"before"}, copyRecords(receiver, &receiver.wire))
+	require.Equal(t, []string{"before"}, slices.Compact(copyRecords(receiver, &receiver.wire)))
 }
 
 func TestStoreOutageDelaysDurableMessagesButNotLossyOnes(t *testing.T) {
