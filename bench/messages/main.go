@@ -17,10 +17,10 @@ import (
 )
 
 type options struct {
-	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,flood,takeover,storage,attributes,groups" help:"Cases to run: durable, lossy, history, flood, takeover, storage, attributes, groups. The default is all."`
-	Duration     time.Duration `default:"20s" help:"Length of each measurement of latency."`
+	Cases        []string      `arg:"" optional:"" enum:"durable,lossy,history,flood,takeover,storage,attributes,groups,retention" help:"Cases to run: durable, lossy, history, flood, takeover, storage, attributes, groups, retention. The default is all but retention."`
+	Duration     time.Duration `default:"20s" help:"Length of each measurement of latency, and of the case retention."`
 	Participants int           `default:"40" help:"Size of the class."`
-	DurableRate  int           `default:"100" help:"Durable messages a second, in the whole class."`
+	DurableRate  int           `default:"100" help:"Durable messages a second, in the whole class. For retention, in all lessons together."`
 	LossyRate    int           `default:"30" help:"Lossy messages a second, from each participant."`
 	HistorySize  int           `default:"10000" help:"Messages in the history."`
 	DataBytes    int           `default:"60" help:"Size of each message's data."`
@@ -46,7 +46,7 @@ type benchmark struct {
 var runByCase = map[string]func(*benchmark, context.Context) error{
 	"durable": (*benchmark).measureDurable, "lossy": (*benchmark).measureLossy, "history": (*benchmark).measureHistory,
 	"flood": (*benchmark).measureFlood, "takeover": (*benchmark).measureTakeover, "storage": (*benchmark).measureStorage,
-	"attributes": (*benchmark).measureAttributes, "groups": (*benchmark).measureGroups,
+	"attributes": (*benchmark).measureAttributes, "groups": (*benchmark).measureGroups, "retention": (*benchmark).measureRetention,
 }
 
 func main() {

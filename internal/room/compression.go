@@ -1,11 +1,7 @@
 package room
 
 import (
-	"bytes"
-	"compress/gzip"
-	"fmt"
-	"io"
-
+	"github.com/wovenleaf/rsfu/internal/platform/compression"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
 )
 
@@ -19,12 +15,7 @@ const (
 
 // compressSnapshot returns a snapshot whose only content is the encoded snapshot data.
 func compressSnapshot(data []byte) []byte {
-	var compressed bytes.Buffer
-	// The level is valid, and a write to a bytes.Buffer cannot fail.
-	writer, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed)
-	_, _ = writer.Write(data)
-	_ = writer.Close()
-	return marshalMessage(&roompb.Snapshot{FormatVersion: finalizedFormat, Compressed: compressed.Bytes()})
+	return marshalMessage(&roompb.Snapshot{FormatVersion: finalizedFormat, Compressed: compression.Compress(data)})
 }
 
 // unmarshalSnapshot accepts a plain snapshot and a result of compressSnapshot.
@@ -32,15 +23,9 @@ func unmarshalSnapshot(data []byte, snapshot *roompb.Snapshot) error {
 	if err := unmarshalMessage(data, snapshot); err != nil || len(snapshot.Compressed) == 0 {
 		return err
 	}
-	reader, err := gzip.NewReader(bytes.NewReader(snapshot.Compressed))
-	if err == nil {
-		data, err = io.ReadAll(io.LimitReader(reader, maxExpandedSnapshotBytes+1))
-	}
+	data, err := compression.Decompress(snapshot.Compressed, maxExpandedSnapshotBytes)
 	if err != nil {
-		return fmt.Errorf("decompress: %w", err)
-	}
-	if len(data) > maxExpandedSnapshotBytes {
-		return fmt.Errorf("decompress: the result exceeds %d bytes", maxExpandedSnapshotBytes)
+		return err
 	}
 	return unmarshalMessage(data, snapshot)
 }

@@ -178,3 +178,19 @@ func TestRoomRateHoldsAcrossSendersAndARejectionCostsNothing(t *testing.T) {
 	require.Nil(t, limiter.Spend("eve", 5, startTime))
 	require.Nil(t, limiter.Spend("ada", 10, startTime.Add(time.Second)))
 }
+
+func TestSegmentStoresAChatInUnderHalfOfItsCountedBytes(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var a archive
+	countedBytes := 0
+	for sequence := uint64(1); len(a.segments) == 0; sequence++ {
+		message := newMessage(sequence, startTime.Add(time.Duration(sequence)*7*time.Second), 0)
+		message.From, message.Name = "0b9d6c1e-52f7-4a38-9c44-7e21d3a8f60"+strconv.Itoa(random.IntN(8)), "Student Name"
+		for range 60 {
+			message.Data += string(rune('a' + random.IntN(26)))
+		}
+		countedBytes += messages.CountBytes(message)
+		a.addMessage(message)
+	}
+	require.Less(t, len(a.segments[0].Data), countedBytes/2)
+}

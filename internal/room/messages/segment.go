@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/wovenleaf/rsfu/internal/platform/compression"
 	"github.com/wovenleaf/rsfu/internal/room/roompb"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -24,14 +25,14 @@ func (h History) IsSegmentDue() bool {
 	return byteCount >= segmentBytes
 }
 
-// BuildSegment returns the recent messages, of which h has at least one, as a segment.
+// BuildSegment returns the recent messages, of which h has at least one, as a compressed segment.
 func (h History) BuildSegment() store.Segment {
 	data, err := proto.Marshal(&roompb.Segment{Messages: encodeMessages(h.recent)})
 	if err != nil {
 		// Only invalid UTF-8 fails, and every string was validated on entry.
 		panic(fmt.Sprintf("messages: encode a segment: %v", err))
 	}
-	return store.Segment{LastSequence: h.recent[len(h.recent)-1].Sequence, Data: data}
+	return store.Segment{LastSequence: h.recent[len(h.recent)-1].Sequence, Data: compression.Compress(data)}
 }
 
 // MarkArchived returns h after the commit of its BuildSegment, which has lastSequence.
@@ -43,7 +44,11 @@ func (h History) MarkArchived(lastSequence uint64) History {
 // DecodeSegment is the inverse of BuildSegment. Its error wraps store.ErrUnreadableRecord.
 func DecodeSegment(segment store.Segment) ([]*protocol.Message, error) {
 	var stored roompb.Segment
-	if err := proto.Unmarshal(segment.Data, &stored); err != nil {
+	data, err := compression.Decompress(segment.Data, MaxHistoryBytes)
+	if err == nil {
+		err = proto.Unmarshal(data, &stored)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w: segment %d: %w", store.ErrUnreadableRecord, segment.LastSequence, err)
 	}
 	return decodeMessages(stored.Messages), nil
