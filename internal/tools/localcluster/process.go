@@ -22,6 +22,9 @@ const (
 	startTimeout     = 2 * time.Minute
 	pollInterval     = 25 * time.Millisecond
 	logTailLineCount = 30
+	// stopTimeout bounds the wait for SIGSTOP to take effect, which a tracer or a disk write can delay.
+	stopTimeout      = time.Second
+	stopPollInterval = 100 * time.Microsecond
 )
 
 // Process is a node or a member, across all its runs. A signal to a dead process does nothing.
@@ -208,9 +211,17 @@ func (p *Process) Terminate(ctx context.Context) error {
 	}
 }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP and waits until the process has stopped. On a busy machine its threads keep running for some milliseconds.
 func (p *Process) Pause() {
-	p.sendSignal(syscall.SIGSTOP)
+	run := p.sendSignal(syscall.SIGSTOP)
+	isPending := func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return run.paused && isExecuting(run.command.Process.Pid)
+	}
+	for deadline := time.Now().Add(stopTimeout); run != nil && isPending() && time.Now().Before(deadline); {
+		time.Sleep(stopPollInterval)
+	}
 }
 
 // Resume sends SIGCONT.

@@ -14,6 +14,9 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true}
 }
 
+// isExecuting returns false, because only Linux reports the stop of a child without consuming that report.
+func isExecuting(int) bool { return false }
+
 // readPeakRSS returns the current resident set size in bytes, as a lower bound of the peak, or 0 if
 // the process has exited.
 func readPeakRSS(pid int) int64 {
