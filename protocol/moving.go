@@ -30,6 +30,7 @@ type TransportVersion struct {
 
 // Ballot asks the client to choose the replica that gets the rest of a transport's SRTP indexes. The two replicas of a grant
 // have numbers that differ only in the lowest bit. A client grants at most one of them, and none of an earlier grant.
+// A client with CapabilityNomination gets no Ballot, because it votes by RTCP.
 type Ballot struct {
 	TransportID uint64 `json:"transport_id"`
 	Number      uint32 `json:"number"`

@@ -185,8 +185,8 @@ func (m *roomMirror) applyTable() {
 	m.peers = slices.DeleteFunc(m.peers, func(mirrored *peerMirror) bool {
 		if mirrored.peer.isClosed {
 			m.sender.CloseTransport(mirrored.Transport)
-		} else {
-			mirrored.applyVote()
+		} else if !mirrored.votesByChallenge() {
+			mirrored.applyVote(mirrored.peer.entry.Vote)
 		}
 		return mirrored.peer.isClosed
 	})

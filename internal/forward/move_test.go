@@ -553,7 +553,9 @@ func TestRandomMovesPassTheAudit(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			s := newMoveSimulation(t, seed, 180, 0)
-			s.hasStalePositions = true
+			if s.hasStalePositions = true; seed%2 == 1 {
+				s.voteByChallenges()
+			}
 			for range 80 {
 				s.takeRandomAction()
 				s.runFor(time.Duration(1+s.random.IntN(10)*s.random.IntN(15)) * simulationStep)
@@ -571,23 +573,4 @@ func TestRandomMovesPassTheAudit(t *testing.T) {
 			}
 		})
 	}
-}
-
-// Only the page can vote for the remainder of a grant, or accept a new SSRC.
-func TestKnownIssueBlockedPageLosesVideoLongAfterALostStandby(t *testing.T) {
-	t.Parallel()
-	s := newMoveSimulation(t, 1, 0)
-	s.isPageBlocked = true
-	s.crashReplica(s.standby)
-	s.addStandby()
-	s.runFor(45 * time.Second)
-	s.requirePlaying()
-	s.runFor(10 * time.Second)
-	frameCount := s.subscribers[0].frameCount
-	s.runFor(time.Second)
-	require.Equal(t, frameCount, s.subscribers[0].frameCount)
-
-	s.isPageBlocked = false
-	s.runFor(3 * time.Second)
-	s.requirePlaying()
 }

@@ -25,6 +25,8 @@ const (
 	simulatedAudioSSRC, firstLayerSSRC, firstRTXSSRC = 40, 50, 60
 	// A simulated subscriber stops repairing a gap that is longer or older than these.
 	maxSimulatedGap, maxSimulatedRepairTime = 1000, 1500 * time.Millisecond
+	// simulatedEchoDelay is a browser's wait for its next report on a video.
+	simulatedEchoDelay = 500 * time.Millisecond
 )
 
 // simulatedClient is one end of a transport, on pion's SRTP stack with libwebrtc's replay windows.
@@ -162,13 +164,26 @@ func (p *simulatedPublisher) sendRTP(packet rtp.Packet) {
 	p.sendDatagram(data)
 }
 
-func (p *simulatedPublisher) receiveFeedback(datagram []byte) {
-	compound, err := p.context.DecryptRTCP(nil, datagram, nil)
+// receiveRTCP returns no packets for a datagram that SRTCP rejects. It echoes a challenge after simulatedEchoDelay.
+func (c *simulatedClient) receiveRTCP(datagram []byte) []rtcp.Packet {
+	compound, err := c.context.DecryptRTCP(nil, datagram, nil)
 	if err != nil {
-		return
+		return nil
 	}
 	packets, _ := rtcp.Unmarshal(compound)
 	for _, packet := range packets {
+		if report, isExtended := packet.(*rtcp.ExtendedReport); isExtended {
+			echo := rtcp.DLRRReport{SSRC: report.SenderSSRC, LastRR: uint32(report.Reports[0].(*rtcp.ReceiverReferenceTimeReportBlock).NTPTimestamp >> 16)}
+			c.simulation.schedule(simulatedEchoDelay, func() {
+				c.sendPackets(&rtcp.ExtendedReport{SenderSSRC: 1, Reports: []rtcp.ReportBlock{&rtcp.DLRRReportBlock{Reports: []rtcp.DLRRReport{echo}}}})
+			})
+		}
+	}
+	return packets
+}
+
+func (p *simulatedPublisher) receiveFeedback(datagram []byte) {
+	for _, packet := range p.receiveRTCP(datagram) {
 		switch packet := packet.(type) {
 		case *rtcp.PictureLossIndication:
 			p.streams[packet.MediaSSRC].needsKeyframe = true
@@ -235,6 +250,7 @@ func (s *moveSimulation) addSubscriber() *simulatedSubscriber {
 func (c *simulatedSubscriber) receiveMedia(datagram []byte) {
 	var packet rtp.Packet
 	if transport.Classify(datagram) != transport.SRTP {
+		c.receiveRTCP(datagram)
 		return
 	} else if plaintext, err := c.context.DecryptRTP(nil, datagram, nil); err != nil || packet.Unmarshal(plaintext) != nil {
 		return

@@ -54,10 +54,10 @@ func (r *Room) ReceiveClaim(previousEpoch int64) {
 	})
 }
 
-// applyVote takes the remainder if the peer's entry has the vote for that.
-func (m *peerMirror) applyVote() {
+// applyVote takes the remainder if vote is this replica's ballot.
+func (m *peerMirror) applyVote(vote uint32) {
 	_, isReclaim := m.GetOpenGrant()
-	if !m.ReceiveVote(m.peer.entry.Vote) {
+	if !m.ReceiveVote(vote) {
 		return
 	}
 	if m.room.isUrgent = true; isReclaim {
@@ -149,6 +149,7 @@ func (g *grantedStream) review() (isDone bool) {
 func (m *roomMirror) sendRequests() {
 	m.nextRequestAt = m.router.now.Add(grantRequestInterval)
 	for _, mirrored := range m.peers {
+		mirrored.sendChallenge()
 		if request := mirrored.buildRequest(); request.HasFailed || request.Ballot != 0 || request.NeedsClaim || len(request.SSRCs) > 0 {
 			m.router.sendGrantRequest(request)
 		}
@@ -178,6 +179,9 @@ func (m *peerMirror) buildRequest() table.GrantRequest {
 	grant, isOpen := m.GetOpenGrant()
 	// A reclaim stalls each stream until all of its advance packets have arrived, and only a stream that isShort needs one soon.
 	request.NeedsClaim = isOpen && request.Ballot == 0 && (isShort || !m.peer.router.isCapacityScarce()) && grant.Epoch == m.peer.router.activation.Epoch && m.room.isStandbyLost(grant.Token, isShort)
+	if m.votesByChallenge() {
+		request.Ballot = 0
+	}
 	return request
 }
 

@@ -36,6 +36,9 @@ func (p *peer) receiveReports(feedback transport.Feedback) {
 	if p.mirror != nil && feedback.TransportFeedback != nil {
 		p.mirror.receiveTransportFeedback(feedback.TransportFeedback)
 	}
+	if p.mirror != nil {
+		p.mirror.receiveEchoes(feedback)
+	}
 	for _, report := range feedback.ReceptionReports {
 		if d := p.downlinks[report.SSRC]; d != nil {
 			if d.confirmAdvance(report) {

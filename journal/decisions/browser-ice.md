@@ -71,7 +71,6 @@ An audit of the uplink's nonces across a pause and a crash found 26 and 28 repea
 
 **The option stays off in both browsers.** These stand in the way:
 
-- A page that stays blocked after the loss of a standby cannot vote, and [loses its video after about 47 s](two-winners.md#what-it-costs). On two links it loses nothing.
 - A lost zone is worse with [the moving transport](moving-transport.md) for Go clients, and was not run with browsers.
 - A switch during a takeover needs one more round trip, because the node's ICE restart waits for `moved`.
 - Under loss, the frame gap can exceed 200 ms and reached 933 once. A subscriber that has lost a packet just before the fault needs a keyframe, because a browser cannot resend it.

@@ -53,7 +53,7 @@ The caller must ensure the following. Nothing else is assumed: messages may be l
 2. Each `Standby` has its own token.
 3. At least one of these holds. For each epoch, at most one holder of a transport is told that it won the claim that ended it; that is the store's compare-and-swap, unless [the store is restored](independent-check-of-index-grants.md#findings). Or the client accepts at most one ballot per grant.
 4. A replica builds the same datagram whenever it repeats a number within one run of a mapping. `rtpstream.Sender`, the uplink's replay window and `NumberHistory` ensure that today.
-5. Every SRTP packet has an index from `AssignIndex`, `ExtendRun`, `RepeatNumber` or `AdvanceIndexes`. Every SRTCP packet has a sender SSRC from that replica's `AllocateSSRC`, except for one with fixed bytes at the highest index, which no other packet has.
+5. Every SRTP packet has an index from `AssignIndex`, `ExtendRun`, `RepeatNumber` or `AdvanceIndexes`. Every SRTCP packet has a sender SSRC from that replica's `AllocateSSRC`, except for one with fixed bytes at the highest index, which no other packet has, and for [a browser's challenges](two-winners.md#a-browsers-vote).
 
 **At most one replica has the remainder.** The first holder has it. Opening a grant gives it up, and only its owner can open one. G gets it back by a release or a claim, and S gets it by a claim.
 A release ends S before it is activated, and names its token, so S then never sends. By 3, only one of the two gets both the claim and the vote. A closed grant's messages change nothing, because every update and acknowledgement has the grant's serial and token.

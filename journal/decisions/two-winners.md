@@ -9,7 +9,7 @@ before any node has noticed the restore. Both then have all higher indexes, and 
 
 | Option | Safe without the store's history | Cost | Verdict |
 | --- | --- | --- | --- |
-| **The claim, and the client's vote** | Yes | Two small messages per client and claim. The vote needs the page's script | Chosen |
+| **The claim, and the client's vote** | Yes | Two small messages per client and claim. The vote needs the page's script | Chosen. A browser [now votes without its script](#a-browsers-vote) |
 | Finite ranges, and then new SSRCs | Yes | Every crash costs an offer per client and a keyframe per camera, in the dead node's rooms or in those whose standby it was. Both replicas could also open further grants, so the blocks of SSRCs would have to form a tree | It gives up most of the gain |
 | A claim counts only if a member process that predates the grant has served it | **No.** An old member that lags can form a majority with two restored ones | | Our first idea |
 | The same, with a majority of such processes | Yes | A new call on every member. A restart of the store, or of a store with one member, strands every open grant | Too much machinery |
@@ -34,16 +34,41 @@ The client's memory lasts exactly as long as its keys, and it is reachable whene
 The client's last ballot never falls, so once it has accepted one of the two it refuses the other. A release needs no vote: S ends before it answers, and so never sends a ballot. The store appears nowhere in this.
 The earlier argument, from the claim alone, still holds too, and the client appears nowhere in that. **A reuse therefore needs both a restored store and a client that breaks the rule, and concerns only that client's key.**
 
-## What it costs
+## A browser's vote
 
-A blocked page cannot vote. Its media moves anyway, and continues on the finite range:
+At first a page's script voted too. A page that a dialog blocks cannot, so its streams stayed on their finite ranges:
 
-| After | A pinned stream continues unchanged for | It then |
+| After | A pinned stream continued unchanged for | It then |
 | --- | --- | --- |
-| A takeover | 6,000 to 8,000 packets: 20 s of video at 300 packets a second, or 2 minutes of audio | Skips ahead, which costs video a keyframe, and stops after 8,192 more |
-| The loss of the standby | About 14,000 packets: 47 s of that video, or 4.7 minutes of audio | Stops |
+| A takeover | 6,000 to 8,000 packets: 20 s of video at 300 packets a second, or 2 minutes of audio | Skipped ahead, which cost video a keyframe, and stopped after 8,192 more |
+| The loss of the standby | About 14,000 packets: 47 s of that video, or 4.7 minutes of audio | Stopped |
 
-It recovers when the page runs again. On two links, a blocked page does not move at all, but a lost standby never affects it.
+On two links a lost standby never affects a page, so this failed [the gate](browser-ice.md#the-gate).
+
+| Option | Verdict |
+| --- | --- |
+| The claim alone counts once the page has been silent for long | Unsafe: in a restored store the other replica may have the claim and the vote |
+| Larger finite ranges, or fewer packets while the vote is missing | It only delays the loss, and audio cannot be reduced. Each further rollover of range costs every takeover three more advance packets per stream |
+| The restarted process of a crashed standby releases its grants | Nothing proves that the old process is dead, and a lost host has no successor |
+| A Web Worker votes | It needs a WebSocket of its own and a permission in the page's content security policy |
+| The WebSocket's pong, which needs no script, shows that the ballot is queued | Two sockets have no common order, and `close()` discards queued messages |
+| The two replay windows above, read by the last sender report | It needs a stream that is playing. It also cannot be a fallback beside the script's vote, because each replica could win one of the two |
+| **The two replay windows, read by an RTCP extended report, as a browser's only vote** | Chosen. libwebrtc echoes a receiver reference time (RFC 3611) in the next report of every stream, without any negotiation, whether or not the stream plays |
+
+The last two SSRCs of a grant's block are the **ballot SSRCs** of G and S. A **challenge** is an SRTCP packet on one of them, whose reference time is its SRTCP index. The echo therefore names a packet that the replay window has accepted.
+
+1. A replica that has won the claim sends **fences**: challenges on the other's SSRC, with indexes above 2³⁰.
+2. After the echo of one, it sends **probes**: challenges on its own SSRC, with indexes up to 2²⁸.
+3. The echo of a probe is its vote. It repeats the current challenge every 500 ms, with the next index.
+
+**At most one replica gets the vote.** A window that has accepted a fence rejects every later probe. If both had a vote, the browser would have accepted G's fence before G's probe, that before S's fence, that before S's probe, and that before G's fence.
+Only a replica sends the fences and probes whose echoes it counts, so it does not matter who receives an echo, or how late. No index range has changed, and the argument from the claim alone still holds.
+**A challenge reuses no nonce.** Its bytes depend only on its SSRC and index, and no other packet has a ballot SSRC as its sender.
+
+Two winners of a claim can fence each other, so that neither gets the remainder. Both then stay on their finite ranges. A browser that stopped echoing would end in the same state, and its rooms would use their second links.
+The vote now takes two report intervals instead of a round trip. The next grant waits for a report on each stream anyway.
+
+## What it costs
 
 A second winner keeps its finite range, and gets no further standby. If the deposed replica wins the vote, its advance packets take the client from the other one. The nodes drop their rooms when they notice the restore, which ends that.
 
@@ -56,6 +81,10 @@ The grant simulator now restores the store at any step, in three sevenths of the
 | 100,000 random schedules: 676,000 takeovers, 1.0 million reclaims, and 107,000 ballots of a second winner | No violation |
 | Seven exhaustive searches with `-large-bounds`: 3.3 million states, 812,000 of them in the search with two claims and a restore | No violation |
 | The claim alone awards the remainder | A reused nonce within the first few seeds |
-| The client accepts any higher ballot, so the standby's after the grantor's | The same |
+| With browsers' votes in five of eleven schedules, and each echo delivered to both replicas: 30,000 random schedules | No violation |
+| Every order, loss and repetition of four challenges per replica: 14,089 states | Never two votes |
+| The echo of a fence counts as the vote; a replica probes before that echo | A reused nonce; two votes |
+| The client accepts any higher ballot, so the standby's after the grantor's | A reused nonce |
 
-The [simulation with real engines](stream-state.md#audits) also lets a woken owner win the same epoch.
+The [simulation with real engines](stream-state.md#audits) also lets a woken owner win the same epoch. Half of its schedules vote by challenges, against pion/srtp's replay windows.
+In the browser tests, every second move of a transport needs a vote of Chromium or Firefox.

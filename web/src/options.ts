@@ -25,8 +25,8 @@ export interface JoinOptions {
   hedgedAudio?: boolean;
   /**
    * Lets the standby continue this transport in Chromium and Firefox, on nodes with `--moving-transport`. A takeover then costs
-   * no keyframe and no audio. It is off by default, because a page that stays blocked after a standby has failed loses its
-   * media. Turn it on if your pages open no blocking dialog. journal/decisions/browser-ice.md has the measurements.
+   * no keyframe and no audio. It is off by default, because the nodes' flag is. journal/decisions/browser-ice.md has the
+   * measurements.
    */
   movingTransport?: boolean;
   /** `relay` sends media only through the cluster's TURN servers. Default: `all`. */

@@ -21,6 +21,7 @@ const (
 	takesRemainderAfterTimeout     flaw = "a replica takes the remainder after a timeout"
 	trustsRestoredStore            flaw = "the claim alone awards the remainder"
 	acceptsAnyHigherBallot         flaw = "the client accepts any higher ballot"
+	takesFenceForVote              flaw = "the echo of a fence counts as the vote"
 	startsUnknownStreamAtZero      flaw = "an SSRC without a checkpoint starts at index 0"
 	grantsUnconfirmedStreams       flaw = "a stream is granted before its advance is confirmed"
 	sharesFeedbackSSRC             flaw = "the standby keeps the grantor's SRTCP sender"
@@ -79,6 +80,7 @@ func TestAuditDetectsBrokenDesigns(t *testing.T) {
 		takesRemainderAfterTimeout:     errNonceReused,
 		trustsRestoredStore:            errNonceReused,
 		acceptsAnyHigherBallot:         errNonceReused,
+		takesFenceForVote:              errNonceReused,
 		startsUnknownStreamAtZero:      errNonceReused,
 		grantsUnconfirmedStreams:       errStreamStalled,
 		sharesFeedbackSSRC:             errNonceReused,

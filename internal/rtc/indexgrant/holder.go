@@ -30,6 +30,7 @@ type Holder[M comparable] struct {
 	role  role
 	// hasWonClaim tells that only the client's vote separates this replica from the remainder of grant.
 	hasWonClaim bool
+	challenger  challenger
 
 	// The remaining fields are a grantor's. pendingUpdate is nil once the update with sequence is acknowledged.
 	sequence      uint64
@@ -212,6 +213,7 @@ func (h *Holder[M]) ReceiveVote(ballot uint32) (hasWon bool) {
 
 func (h *Holder[M]) closeGrant(extendStream func(*Stream[M])) {
 	h.role, h.hasWonClaim, h.sequence, h.pendingUpdate, h.closedSSRCs = remainderOwner, false, 0, nil, nil
+	h.challenger = challenger{}
 	for _, stream := range h.streams {
 		extendStream(stream)
 	}

@@ -9,7 +9,8 @@
 // A Holder sends. It opens a grant for one Standby, which can become a Holder too. A grant leaves each of the two a
 // finite range of every stream. The remainder, which is all higher indexes and the right to open the next grant, goes to
 // the one that wins both the store's claim on the grant's epoch and the client's vote. Either of them alone has one winner:
-// the claim while the store is not restored, and the vote while the client follows AcceptsBallot.
+// the claim while the store is not restored, and the vote while the client follows AcceptsBallot or keeps its SRTCP
+// replay windows.
 package indexgrant
 
 import "math"

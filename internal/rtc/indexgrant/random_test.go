@@ -49,6 +49,9 @@ func runRandomWorld(seed uint64, f flaw, auditsOnlyNonces bool) (coverage, error
 	r.liesInReports = f == noFlaw && seed%5 == 0
 	r.audit.ignoresContents, r.activationPercent = auditsOnlyNonces || r.liesInReports, []int{1, 3, 10}[seed%3]
 	r.acceptsEveryBallot, r.restoresStore = r.liesInReports, !r.liesInReports && seed%7 < 3
+	if seed%11 < 5 {
+		r.challengeWindows = map[uint32]*challengeWindow{}
+	}
 	r.onSend = func(d datagram) { r.recentPackets = append(r.recentPackets[max(len(r.recentPackets)-20, 0):], d) }
 	r.jumpPercent = []int{5, 50}[r.random.IntN(2)]
 	for step := range randomStepCount {
@@ -140,10 +143,10 @@ func (r *randomRun) deliverCountedMessage(m message) error {
 	}
 	messageCount := len(r.messages)
 	err := r.deliverMessage(m)
-	if wasGrantor && m.kind == voteMessage && holder.role == remainderOwner {
+	if wasGrantor && (m.kind == voteMessage || m.kind == echoMessage) && holder.role == remainderOwner {
 		r.reclaimCount++
 	}
-	if err == nil && len(r.messages) > messageCount && (m.kind == claimMessage || m.kind == ballotMessage) && r.hasChance(90) {
+	if err == nil && len(r.messages) > messageCount && slices.Contains([]messageKind{claimMessage, ballotMessage, challengeMessage, echoMessage}, m.kind) && r.hasChance(90) {
 		return r.deliverCountedMessage(r.messages[messageCount])
 	}
 	return err

@@ -49,7 +49,7 @@ func (s *Standby[M]) Activate() *Holder[M] {
 		return nil
 	}
 	s.hasEnded = true
-	holder := &Holder[M]{layout: s.layout, blockSerial: s.grant.Serial, grant: s.grant, role: activatedStandby}
+	holder := &Holder[M]{layout: s.layout, blockSerial: s.grant.Serial, allocatedCount: ballotSSRCCount, grant: s.grant, role: activatedStandby}
 	for _, ssrc := range slices.Sorted(maps.Keys(s.checkpoints)) {
 		holder.streams = append(holder.streams, newInheritedStream(s.layout, s.checkpoints[ssrc]))
 	}

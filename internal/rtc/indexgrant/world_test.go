@@ -18,6 +18,8 @@ type world struct {
 	// lastBallot is the client's. If acceptsEveryBallot, it ignores the rule.
 	lastBallot         uint32
 	acceptsEveryBallot bool
+	// challengeWindows has the replay window of each ballot SSRC. It is nil unless the client votes by challenges.
+	challengeWindows map[uint32]*challengeWindow
 	// lastID is that of the newest replica.
 	lastID   int
 	messages []message
@@ -49,6 +51,8 @@ const (
 	claimMessage
 	ballotMessage
 	voteMessage
+	challengeMessage
+	echoMessage
 	reportMessage
 	datagramMessage
 )
@@ -62,6 +66,7 @@ type message struct {
 	release         Release
 	previousEpoch   int64
 	ballot          uint32
+	challenge       Challenge
 	// recipientID is the replica that gets the reply to its claim or ballot.
 	recipientID int
 	report      Report
@@ -203,6 +208,8 @@ func (w *world) sendBallot(address int) {
 	r := &w.replicas[address]
 	if w.flaw == trustsRestoredStore {
 		r.holder.ReceiveVote(r.holder.GetBallot())
+	} else if w.challengeWindows != nil {
+		w.sendChallenge(address)
 	} else if ballot := r.holder.GetBallot(); ballot != 0 {
 		w.sendMessage(message{kind: ballotMessage, address: address, recipientID: r.id, ballot: ballot})
 	}
@@ -225,6 +232,8 @@ func (w *world) deliverMessage(m message) error {
 			w.lastBallot, m.kind = m.ballot, voteMessage
 			w.sendMessage(m)
 		}
+	case m.kind == challengeMessage:
+		return w.receiveChallenge(m)
 	case m.kind == updateMessage && r.standby != nil:
 		if acknowledgement, isAccepted := r.standby.ReceiveUpdate(*m.update); isAccepted {
 			w.sendMessage(message{kind: acknowledgementMessage, address: r.grantorAddress, acknowledgement: acknowledgement})
@@ -243,6 +252,8 @@ func (w *world) deliverMessage(m message) error {
 		w.sendBallot(m.address)
 	case m.kind == voteMessage && m.recipientID == r.id:
 		r.holder.ReceiveVote(m.ballot)
+	case m.kind == echoMessage:
+		w.receiveEcho(m)
 	case m.kind == reportMessage && r.holder.FindStream(m.datagram.ssrc) != nil:
 		r.holder.FindStream(m.datagram.ssrc).ReceiveReport(m.report)
 	}

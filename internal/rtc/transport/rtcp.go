@@ -44,6 +44,8 @@ type Feedback struct {
 	// TransportFeedback is the last transport-wide feedback message, or nil. It refers to the Plaintext's buffer.
 	TransportFeedback []byte
 	nacks             []*rtcp.TransportLayerNack
+	// extendedReports refer to that buffer too. They are parsed only by ListEchoes.
+	extendedReports [][]byte
 }
 
 // LostPackets is an iterator over the packets that NACKs request.
@@ -117,6 +119,8 @@ func (s *Session) parseMessage(now time.Time, header rtcp.Header, data []byte, f
 	case header.Type == rtcp.TypeApplicationDefined:
 		feedback.Silence = max(feedback.Silence, parseSilenceReport(header, data))
 		feedback.RefusesCopies = feedback.RefusesCopies || isCopyRefusal(header, data)
+	case header.Type == rtcp.TypeExtendedReport:
+		feedback.extendedReports = append(feedback.extendedReports, data)
 	case packet != nil && packet.Unmarshal(data) != nil:
 		return ErrMalformed
 	default:

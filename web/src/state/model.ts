@@ -152,8 +152,6 @@ export interface Transport {
   hasUplinks: boolean;
   /** The session version of the node's newest description. */
   version?: number;
-  /** The number of the last `Ballot` that the client has granted. */
-  lastVote?: number;
   /** The JSON of the last `setStandby` with candidates. */
   standbyKey?: string;
   offeredAt: number;

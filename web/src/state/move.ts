@@ -1,6 +1,6 @@
 /** Lets the standby continue the owner's transport. Its link then takes that transport in place of its own. */
 
-import type { Ballot, Negotiation, TransportVersion, Welcome } from "../protocol.js";
+import type { Negotiation, TransportVersion, Welcome } from "../protocol.js";
 import { closeLink, findLink, findLinkByTransport, isOpen, sendOnLink } from "./link.js";
 import type { Client, Link, OpenLink, Transport } from "./model.js";
 import { getExpectedStandbyUrl } from "./standby.js";
@@ -75,13 +75,4 @@ export function closeIfContinued(client: Client, epoch: number, welcome: Welcome
 export function closeLinkWithoutTransport(client: Client, link: Link): void {
   const hasMediaLink = findLink(client, (other) => other === client.activeLink && isOpen(other)) !== undefined;
   if (link !== client.ownerLink || !link.connection || !hasMediaLink) closeLink(client, link);
-}
-
-/** Grants at most one of the two numbers of each index grant, so that only one replica ever gets the remaining SRTP indexes. */
-export function handleBallot(client: Client, link: OpenLink, ballot: Ballot): void {
-  const { transport } = link;
-  const { lastVote = 0 } = transport;
-  if (transport.id !== ballot.transport_id || (ballot.number !== lastVote && ballot.number >>> 1 <= lastVote >>> 1)) return;
-  transport.lastVote = ballot.number;
-  sendOnLink(client, link, { vote: ballot });
 }

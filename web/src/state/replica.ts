@@ -6,14 +6,7 @@ import { closeAttempts, startAttempt } from "./attempt.js";
 import { restartPreferences, sendPreferencesIfDue } from "./layers.js";
 import { closeConnection, closeLink, hasCurrentConnection, hasReceivedWithin, isOpen } from "./link.js";
 import type { Attempt, Client, Connection, OpenLink } from "./model.js";
-import {
-  advanceContinuation,
-  closeLinkWithoutTransport,
-  handleBallot,
-  handleMove,
-  hasLostTransport,
-  recordVersion,
-} from "./move.js";
+import { advanceContinuation, closeLinkWithoutTransport, handleMove, hasLostTransport, recordVersion } from "./move.js";
 import { acceptOwner, handleOwnerMessage, isAttached, isPrimary } from "./primary.js";
 import { followRedirect } from "./search.js";
 import { getExpectedStandbyUrl } from "./standby.js";
@@ -41,8 +34,6 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
     acceptOwner(client, link, epoch, message.welcome, 0);
   } else if (message.move) {
     handleMove(client, link, message.move);
-  } else if (message.ballot) {
-    handleBallot(client, link, message.ballot);
   } else if (message.negotiation) {
     if (hasLostTransport(link)) return;
     recordVersion(link.transport, message.negotiation);

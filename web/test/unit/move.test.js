@@ -105,21 +105,6 @@ for (const [cause, input] of Object.entries({
   });
 }
 
-test("only one of the two replicas of a grant gets the client's vote, also across a move", () => {
-  const [client] = createLinkedClient();
-  const isGranted = (generation, number) =>
-    listSent(
-      receiveMessage(client, generation, { epoch: generation === OWNER ? 10 : 0, ballot: { transport_id: OWNER, number } }),
-      "vote",
-    ).length > 0;
-  assert.deepEqual([isGranted(STANDBY, 3), isGranted(OWNER, 2), isGranted(OWNER, 2)], [false, true, true]);
-  receiveMessage(client, STANDBY, { move: MOVE });
-  assert.deepEqual(
-    [isGranted(STANDBY, 3), isGranted(OWNER, 4), isGranted(STANDBY, 5), isGranted(STANDBY, 2)],
-    [false, false, true, false],
-  );
-});
-
 test("a crashed owner's transport is kept for a move that follows the welcome of a resume", () => {
   const [client] = createLinkedClient();
   stepClient(

@@ -1717,13 +1717,6 @@ function closeLinkWithoutTransport(client, link) {
   const hasMediaLink = findLink(client, (other) => other === client.activeLink && isOpen(other)) !== void 0;
   if (link !== client.ownerLink || !link.connection || !hasMediaLink) closeLink(client, link);
 }
-function handleBallot(client, link, ballot) {
-  const { transport } = link;
-  const { lastVote = 0 } = transport;
-  if (transport.id !== ballot.transport_id || ballot.number !== lastVote && ballot.number >>> 1 <= lastVote >>> 1) return;
-  transport.lastVote = ballot.number;
-  sendOnLink(client, link, { vote: ballot });
-}
 
 // src/state/attempt.ts
 var MAX_DIAL_TIMEOUT_MS = 12e3;
@@ -2801,8 +2794,6 @@ function handleLinkMessage(client, link, message) {
     acceptOwner(client, link, epoch, message.welcome, 0);
   } else if (message.move) {
     handleMove(client, link, message.move);
-  } else if (message.ballot) {
-    handleBallot(client, link, message.ballot);
   } else if (message.negotiation) {
     if (hasLostTransport(link)) return;
     recordVersion(link.transport, message.negotiation);
