@@ -20,6 +20,9 @@ type Cell struct {
 	PeerURLs []string `json:"peer_urls,omitempty"`
 }
 
+// DefaultWeight is the weight of a cell for which the operator gives none.
+const DefaultWeight = 10
+
 // Map is one version of the list of cells. The zero value has none.
 type Map struct {
 	// Changes has a random id for each version up to this one.

@@ -18,7 +18,6 @@ import (
 // The exported methods in this file implement admin.Cells.
 
 const (
-	defaultWeight = 10
 	// maxPeerURLCount limits cell.Cell.PeerURLs, because every join reads the map.
 	maxPeerURLCount = 5
 	// A change is answered once all cells have settled it, or after settleTimeout.
@@ -99,12 +98,12 @@ func (s *Service) InitializeCell(ctx context.Context, name string) ([]admin.Cell
 	}
 	coordinator := s.coordinator
 	coordinator.Name = name
-	self := cell.Cell{Name: name, StoreID: s.config.Store.ID(), Weight: defaultWeight, PeerURLs: []string{s.config.Self.PeerURL}}
+	self := cell.Cell{Name: name, StoreID: s.config.Store.ID(), Weight: cell.DefaultWeight, PeerURLs: []string{s.config.Self.PeerURL}}
 	if err := coordinator.Initialize(ctx, newChangeID(), self, s.config.Store.GetStartTime()); err != nil {
 		return nil, err
 	}
 	if s.config.Name == "" {
-		return []admin.Cell{{Name: name, Weight: defaultWeight, MapVersion: 1, IsSettled: true}}, nil
+		return []admin.Cell{{Name: name, Weight: cell.DefaultWeight, MapVersion: 1, IsSettled: true}}, nil
 	}
 	return s.waitForSettlement(ctx)
 }
@@ -124,7 +123,7 @@ func (s *Service) requireNoRecentMismatch() error {
 func (s *Service) SetCell(ctx context.Context, name string, request admin.CellRequest) ([]admin.Cell, error) {
 	entry, isFound := s.GetState().GetMap().FindCell(name)
 	if !isFound {
-		entry = cell.Cell{Name: name, Weight: defaultWeight}
+		entry = cell.Cell{Name: name, Weight: cell.DefaultWeight}
 	}
 	entry.Weight = *cmp.Or(request.Weight, &entry.Weight)
 	if request.PeerURL == "" && !isFound {

@@ -116,6 +116,7 @@ func (m *Measurements) add(other Measurements) {
 	m.Unmute = append(m.Unmute, other.Unmute...)
 	m.Join = append(m.Join, other.Join...)
 	m.Ack = append(m.Ack, other.Ack...)
+	m.Periods.merge(other.Periods)
 	m.CollisionSettle = append(m.CollisionSettle, other.CollisionSettle...)
 	m.CollisionSettleAcrossOutage = append(m.CollisionSettleAcrossOutage, other.CollisionSettleAcrossOutage...)
 	m.Resumes += other.Resumes

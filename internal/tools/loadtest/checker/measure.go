@@ -28,7 +28,9 @@ func (k *meter) measureClient(c *client) {
 		}
 	}
 	measurements.Ack = append(measurements.Ack, c.listAckTimes(intervalSet{{0, never}})...)
-	if joined := c.findJoinEnd(); joined < c.end {
+	joined := c.findJoinEnd()
+	k.measurePeriods(c, joined)
+	if joined < c.end {
 		measurements.Join = append(measurements.Join, joined-c.joinCall.Time)
 	}
 	measurements.Publish = append(measurements.Publish, c.listPublishTimes()...)

@@ -68,6 +68,8 @@ type Measurements struct {
 	// Unmute is the same for the unmute call of an audio track.
 	Unmute []time.Duration
 	Ack    []time.Duration
+	// Periods has the samples of Join and Ack by their start.
+	Periods SamplesByPeriod
 	// CollisionSettle omits the collisions that span an outage. Those are in CollisionSettleAcrossOutage.
 	CollisionSettle             []time.Duration
 	CollisionSettleAcrossOutage []time.Duration

@@ -72,6 +72,7 @@ type Verdict struct {
 
 	Unaffected UnaffectedRooms  `json:"unaffected_rooms"`
 	Groups     map[string]Group `json:"groups"`
+	Periods    []Period         `json:"periods"`
 
 	// label, if set, replaces the seed as the name of the run in a pooled report.
 	label string
@@ -229,7 +230,8 @@ func NewVerdict(run *history.Run, result *checker.Result) Verdict {
 		PacketsDuplicated:  measured.PacketsDuplicated + run.FilteredDuplicateCount,
 		DuplicatesFiltered: run.FilteredDuplicateCount,
 
-		Groups: summarizeGroups(measured.Groups),
+		Groups:  summarizeGroups(measured.Groups),
+		Periods: summarizePeriods(measured.Periods),
 		Unaffected: UnaffectedRooms{
 			RoomCount:   measured.Unaffected.RoomCount,
 			Ack:         distribution.Summarize(measured.Unaffected.Ack),

@@ -37,6 +37,9 @@ func (r *Report) FormatSummary() string {
 	r.writeTrend(&text)
 	r.writeCoordination(&text)
 	r.writeGroups(&text)
+	if r.Merge != nil {
+		writePeriods(&text, r.Periods)
+	}
 	r.writeLatencies(&text)
 	writeRow(&text, "added gap", r.AddedGap)
 	writeRow(&text, "packet delay", r.Delay)

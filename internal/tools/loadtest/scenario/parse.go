@@ -186,6 +186,7 @@ func (g *Group) parse(v value, s *Scenario) {
 		required("size", g.parseSize),
 		optional("node", func(v value) { g.Node = v.parseInteger(0, s.Cluster.NodeCount-1) }),
 		optional("region", func(v value) { g.parseRegion(v, s.Cluster) }),
+		optional("cell", func(v value) { g.parseCell(v, s.Cluster) }),
 		optional("added_rtts", func(v value) { g.parseAddedRTTs(v, s.Cluster) }),
 		optional("start_at", func(v value) { startAt, g.StartAt = v.parseDuration(0, s.Duration), &startAt }),
 		optional("join_over", func(v value) { g.JoinOver = v.parseDuration(0, MaxDuration) }),

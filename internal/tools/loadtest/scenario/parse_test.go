@@ -88,7 +88,7 @@ func TestParseNamesLineKeyAndValue(t *testing.T) {
 		{"duration: 30s", "", "key duration is required"},
 		{"duration: 30s", "duration: 30", `line 3: duration: got "30", expected a duration`},
 		{"duration: 30s", "duration: 25h", `duration: got "25h"`},
-		{"nodes: 4", "nodes: 2.5", `line 4: cluster.nodes: got "2.5", expected an integer from 1 to 100`},
+		{"nodes: 4", "nodes: 2.5", `line 4: cluster.nodes: got "2.5", expected an integer from 1 to 1000`},
 		{"store_members: 5", "store_members: 1", "line 33: events[5]: wipe needs a quorum"},
 		{"kbps: 24", "kbps: 500", "has packets of 2500 bytes"},
 		{"count: 10", "count: 20000", "have 160000 participants, the limit is 100000"},

@@ -51,9 +51,9 @@ func NewObserver(room string) Participant {
 func (s *Scenario) ExpandParticipants() (participants []Participant) {
 	for index := range s.Groups {
 		group := &s.Groups[index]
-		random := s.NewRandom("group/" + group.Name)
+		random, nameRoom := s.NewRandom("group/"+group.Name), s.newRoomNamer(group)
 		for waveIndex := range s.countWaves(group) {
-			participants = append(participants, s.expandWave(group, waveIndex, random)...)
+			participants = append(participants, s.expandWave(group, waveIndex, random, nameRoom)...)
 		}
 	}
 	for _, event := range s.Events {
@@ -95,10 +95,10 @@ func (s *Scenario) countMaxParticipants(group *Group) int {
 	return s.countWaves(group) * group.RoomCount * group.MaxSize
 }
 
-func (s *Scenario) expandWave(group *Group, waveIndex int, random *rand.Rand) (participants []Participant) {
+func (s *Scenario) expandWave(group *Group, waveIndex int, random *rand.Rand, nameRoom func() string) (participants []Participant) {
 	totalWeight := 0.0
 	for roomIndex := range group.RoomCount {
-		room := fmt.Sprintf("%s-%d", group.Name, waveIndex*group.RoomCount+roomIndex)
+		room := nameRoom()
 		weight := math.Pow(float64(roomIndex+1), -group.ChangeSkew)
 		for index := range group.MinSize + random.IntN(group.MaxSize-group.MinSize+1) {
 			totalWeight += weight

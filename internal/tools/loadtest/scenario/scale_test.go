@@ -19,7 +19,7 @@ func parseValid(t *testing.T, text string) *Scenario {
 func TestScalingKeepsParticipantsPerNodeAndPinnedGroups(t *testing.T) {
 	s := parseValid(t, `{duration: 1s, cluster: {nodes: 10}, rooms: [{count: 30, size: 10, node: 0}, {count: 350, size: 2}],
 		events: [{at: 0s, action: kill_node, node: 1}]}`)
-	require.EqualError(t, s.ScaleTo(1), "node count is 1, expected 2 to 100 for this scenario")
+	require.EqualError(t, s.ScaleTo(1), "node count is 1, expected 2 to 1000 for this scenario")
 	require.ErrorContains(t, s.ScaleTo(3), "300 of the 1000 participants are in groups with the key node")
 	require.NoError(t, s.ScaleTo(4))
 	assert.Equal(t, []int{4, 30, 50}, []int{s.Cluster.NodeCount, s.Groups[0].RoomCount, s.Groups[1].RoomCount})

@@ -17,7 +17,7 @@ const (
 	MaxFileBytes    = 1 << 20
 	MaxParticipants = 100_000
 	MaxDuration     = 24 * time.Hour
-	MaxNodes        = 100
+	MaxNodes        = 1000
 	MaxStoreMembers = 21
 	// MaxListItems limits each list in a file, and the events after random_faults is expanded.
 	MaxListItems = 10_000
@@ -110,6 +110,8 @@ type Group struct {
 	Node int
 	// Region is the name that the tokens carry, or empty.
 	Region string
+	// Cell, unless it is empty, is the home of all its rooms.
+	Cell string
 	// AddedRTTs, unless it is empty, has what the distance to each region adds to Network.RTT.
 	AddedRTTs []time.Duration
 	// StartAt is the offset of the first join in the measured phase. With nil, the group joins
