@@ -13,15 +13,14 @@ import (
 const leaderCheckLead = time.Second
 
 var signalByAction = map[string]syscall.Signal{
-	"kill_node": syscall.SIGKILL, "restart_node": syscall.SIGTERM, "pause_node": syscall.SIGSTOP, "pause_store_member": syscall.SIGSTOP,
+	killNode: syscall.SIGKILL, restartNode: syscall.SIGTERM, pauseNode: syscall.SIGSTOP, pauseMember: syscall.SIGSTOP,
 }
 
-// injectFaults applies the faults that concern server, this host's node or member.
-func (h *host) injectFaults(ctx context.Context, server *process) error {
-	for _, f := range listFaults(len(h.Nodes)) {
+func (h *host) injectFaults(ctx context.Context, s *server) error {
+	for _, f := range s.faults {
 		isTarget, err := h.isTarget(ctx, f)
 		if err == nil && isTarget {
-			err = h.injectFault(ctx, server, f)
+			err = h.injectFault(ctx, s.process, f)
 		}
 		if err != nil {
 			return fmt.Errorf("inject %s at %v: %w", f.action, f.at, err)
@@ -31,10 +30,10 @@ func (h *host) injectFaults(ctx context.Context, server *process) error {
 }
 
 func (h *host) isTarget(ctx context.Context, f fault) (bool, error) {
-	if f.action != "pause_store_member" {
-		return h.role == nodeRole && h.index == f.nodeIndex, nil
+	if f.index != leaderIndex {
+		return true, nil
 	}
-	if h.role != storeRole || !h.waitUntil(ctx, f.at-leaderCheckLead) {
+	if !h.waitUntil(ctx, f.at-leaderCheckLead) {
 		return false, nil
 	}
 	security, err := member.LoadSecurity(h.getTLSDirectory())

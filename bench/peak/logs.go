@@ -18,11 +18,13 @@ var routineLinePattern = regexp.MustCompile(`"msg":"session (attached|detached|e
 // saveLogs copies the logs to the results, without their routine lines.
 func (h *host) saveLogs() error {
 	paths, err := filepath.Glob(filepath.Join(h.Directory, "*.log"))
-	for _, path := range paths {
+	nodePaths, nodeErr := filepath.Glob(filepath.Join(h.Directory, "*", "node.log"))
+	for _, path := range append(paths, nodePaths...) {
+		relativePath, pathErr := filepath.Rel(h.Directory, path)
 		text, readErr := os.ReadFile(path)
-		err = errors.Join(err, readErr, os.WriteFile(h.getResultPath(filepath.Base(path)+".gz"), compressLog(text), 0o600))
+		err = errors.Join(err, pathErr, readErr, os.WriteFile(h.getResultPath(relativePath+".gz"), compressLog(text), 0o600))
 	}
-	return err
+	return errors.Join(err, nodeErr)
 }
 
 func compressLog(text []byte) []byte {

@@ -38,9 +38,9 @@ func TestZoneLossPausesExactlyTheSecondZone(t *testing.T) {
 	for _, nodeCount := range []int{3, 9, 60} {
 		l, pausedCount := buildLayout(nodeCount), 0
 		for _, f := range listFaults(nodeCount) {
-			require.Less(t, f.nodeIndex, nodeCount)
+			require.Less(t, f.index, nodeCount)
 			if f.at == zoneLossAt {
-				require.Equal(t, 1, l.getZone(f.nodeIndex))
+				require.Equal(t, 1, l.getZone(f.index))
 				pausedCount++
 			}
 		}

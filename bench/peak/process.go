@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 )
@@ -19,6 +20,9 @@ type process struct {
 }
 
 func (p *process) start(ctx context.Context) error {
+	if err := os.MkdirAll(filepath.Dir(p.logPath), 0o700); err != nil {
+		return err
+	}
 	logFile, err := os.OpenFile(p.logPath, os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 	if err != nil {
 		return err

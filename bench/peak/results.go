@@ -14,7 +14,7 @@ import (
 	"time"
 )
 
-// hostResult is what one host has recorded. samples is not empty.
+// hostResult is what one host has recorded for one of its servers, or for its clients. samples is not empty.
 type hostResult struct {
 	role    role
 	samples []usage
@@ -99,7 +99,7 @@ func (r hostResult) sumIncrease(from, to float64, readCounter func(usage) float6
 			previous = 0
 		}
 		// A sample is taken just after its second.
-		if sample.Seconds >= from+usageInterval.Seconds() && sample.Seconds < to+usageInterval.Seconds() {
+		if sample.Seconds >= from+sampleMargin.Seconds() && sample.Seconds < to+sampleMargin.Seconds() {
 			increase += value - previous
 		}
 		previous = value
@@ -134,4 +134,17 @@ func sumSeries(prefix string) func(usage) float64 {
 
 func filterByRole(results []hostResult, role role) []hostResult {
 	return slices.DeleteFunc(slices.Clone(results), func(result hostResult) bool { return result.role != role })
+}
+
+// selectOnePerHost keeps the first result of each host, for the counters that its servers share.
+func selectOnePerHost(results []hostResult) []hostResult {
+	return slices.CompactFunc(slices.Clone(results), func(a, b hostResult) bool { return a.samples[0].Host == b.samples[0].Host })
+}
+
+// findSample returns the first sample from that second on, or the zero value.
+func (r hostResult) findSample(seconds float64) usage {
+	if index := slices.IndexFunc(r.samples, func(u usage) bool { return u.Seconds >= seconds }); index >= 0 {
+		return r.samples[index]
+	}
+	return usage{}
 }

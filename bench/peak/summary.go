@@ -32,10 +32,56 @@ func (c *summarizeCommand) Run() error {
 
 func writeSummary(output io.Writer, results []hostResult) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	writeCPUShares(table, results)
-	writeTimeline(table, results)
-	writeMoveCounts(table, results)
+	resultsByCell := map[string][]hostResult{}
+	for _, result := range results {
+		resultsByCell[result.samples[0].Cell] = append(resultsByCell[result.samples[0].Cell], result)
+	}
+	for _, cell := range slices.Sorted(maps.Keys(resultsByCell)) {
+		t, results := peakTimeline, resultsByCell[cell]
+		if cell != "" {
+			t = cellsTimeline
+			fmt.Fprintf(table, "\n%s, whose media is THINNED except on the nodes that fail alone or with their zone\n", cell)
+			t.writeCosts(table, results)
+		}
+		t.writeCPUShares(table, results)
+		t.writeTimeline(table, results)
+		t.writeMoveCounts(table, results)
+	}
 	return table.Flush()
+}
+
+// writeCosts prints what the median node and member use in the steady phase.
+func (t timeline) writeCosts(table io.Writer, results []hostResult) {
+	fmt.Fprintln(table, "steady median\tcount\tcores\tMiB\tsessions\tpeer kB/s\thost's kB/s")
+	from, to := t.phaseStarts[0].Seconds(), t.phaseStarts[1].Seconds()
+	for _, role := range []role{storeRole, nodeRole} {
+		servers := filterByRole(results, role)
+		fmt.Fprintf(table, "%s\t%d", role, len(servers))
+		for _, column := range []struct {
+			format    string
+			unit      float64
+			isCounter bool
+			readValue func(usage) float64
+		}{
+			{"\t%.2f", 1, true, func(u usage) float64 { return u.ServerCPUSeconds }},
+			{"\t%.0f", 1 << 20, false, func(u usage) float64 { return float64(u.ServerResidentBytes) }},
+			{"\t%.0f", 1, false, sumSeries("sessions")},
+			{"\t%.0f", 1e3, true, sumSeries("peer_sent_bytes_total")},
+			{"\t%.0f", 1e3, true, func(u usage) float64 { return float64(u.NetworkBytes) }},
+		} {
+			var values []float64
+			for _, result := range servers {
+				value := column.readValue(result.findSample(from))
+				if column.isCounter {
+					value = result.sumIncrease(from, to, column.readValue) / (to - from)
+				}
+				values = append(values, value/column.unit)
+			}
+			fmt.Fprint(table, formatQuantiles(values, column.format, 0.5))
+		}
+		fmt.Fprintln(table)
+	}
+	fmt.Fprintln(table)
 }
 
 // cpuColumns are the columns of writeCPUShares. They add up to all of a host's time, and the last is what it loses.
@@ -47,11 +93,12 @@ var cpuColumns = []func(usage) float64{
 	func(u usage) float64 { return u.CPU.Steal },
 }
 
-func writeCPUShares(table io.Writer, results []hostResult) {
+func (t timeline) writeCPUShares(table io.Writer, results []hostResult) {
 	fmt.Fprintln(table, "hosts\tseconds\tcomputing\tkernel\tdisk\tidle\twithheld\tstarved hosts")
 	for _, role := range []role{storeRole, nodeRole, clientRole} {
-		hosts := filterByRole(results, role)
-		for _, phase := range [][2]time.Duration{{0, firstFaultAt}, {firstFaultAt, zoneLossAt}, {zoneLossAt, zoneLossAt + zoneLossLength}} {
+		hosts := selectOnePerHost(filterByRole(results, role))
+		for phaseIndex := range len(t.phaseStarts) - 1 {
+			phase := t.phaseStarts[phaseIndex:]
 			totals, starvedCount := make([]float64, len(cpuColumns)), 0
 			for _, host := range hosts {
 				seconds := make([]float64, len(cpuColumns))
@@ -72,10 +119,10 @@ func writeCPUShares(table io.Writer, results []hostResult) {
 	}
 }
 
-func writeTimeline(table io.Writer, results []hostResult) {
+func (t timeline) writeTimeline(table io.Writer, results []hostResult) {
 	fmt.Fprintln(table, "\nsecond\tsent Mpackets/s\tof those resent\tdropped by interfaces\tnode cores p50; p90; max\tnode kpackets/s p50; p90; max\tstore MB/s p50\tpeer MB/s\tmean reduction\tvideo pauses\taudio pauses\tsuspicions\tmoves")
 	nodes, stores, step := filterByRole(results, nodeRole), filterByRole(results, storeRole), timelineStep.Seconds()
-	for from := generatorsAt.Seconds(); from < endAt.Seconds(); from += step {
+	for from := generatorsAt.Seconds(); from < t.endAt.Seconds(); from += step {
 		listRates := func(hosts []hostResult, unit float64, readCounter func(usage) float64) []float64 {
 			rates := make([]float64, len(hosts))
 			for index, host := range hosts {
@@ -92,7 +139,7 @@ func writeTimeline(table io.Writer, results []hostResult) {
 		fmt.Fprintf(table, "%v\t%.2f\t%.2f\t%.2f\t%s\t%s\t%s\t%.1f\t%.0f%%\t%.0f\t%.0f\t%.0f\t%s\n", from,
 			sumValues(listRates(nodes, 1e6, sumSeries("media_sent_packets_total"))),
 			sumValues(listRates(nodes, 1e6, sumSeries("media_retransmissions_total"))),
-			sumValues(listRates(nodes, 1e6, func(u usage) float64 { return float64(u.NetworkDrops) })),
+			sumValues(listRates(selectOnePerHost(nodes), 1e6, func(u usage) float64 { return float64(u.NetworkDrops) })),
 			formatQuantiles(listRates(nodes, 1, func(u usage) float64 { return u.ServerCPUSeconds }), "%.1f", 0.5, 0.9, 1),
 			formatQuantiles(listRates(nodes, 1e3, func(u usage) float64 { return float64(u.NetworkPackets) }), "%.0f", 0.5, 0.9, 1),
 			formatQuantiles(listRates(stores, 1e6, func(u usage) float64 { return float64(u.NetworkBytes) }), "%.1f", 0.5),
@@ -105,15 +152,15 @@ func writeTimeline(table io.Writer, results []hostResult) {
 	}
 }
 
-func writeMoveCounts(table io.Writer, results []hostResult) {
+func (t timeline) writeMoveCounts(table io.Writer, results []hostResult) {
 	countByReason, countByRoom, earlyCountByRoom := make(map[string]int), make(map[string]int), make(map[string]int)
 	for _, m := range listMoves(results) {
-		if m.seconds >= endAt.Seconds() {
+		if m.seconds >= t.endAt.Seconds() {
 			continue
 		}
 		countByReason[m.reason]++
 		countByRoom[m.room]++
-		if m.seconds < firstFaultAt.Seconds() {
+		if m.seconds < t.phaseStarts[1].Seconds() {
 			earlyCountByRoom[m.room]++
 		}
 	}

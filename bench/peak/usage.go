@@ -20,8 +20,10 @@ import (
 
 const (
 	usageFileName = "usage.jsonl.gz"
-	usageInterval = time.Second
-	// Every profileStride-th node is profiled for profileDuration, before the first fault and from the loss of the zone.
+	// sampleMargin exceeds the time by which a sample is late.
+	sampleMargin   = time.Second
+	metricsTimeout = 750 * time.Millisecond
+	// Every profileStride-th node is profiled for profileDuration, from each of the timeline's profileTimes.
 	profileStride   = 10
 	profileDuration = 10 * time.Second
 )
@@ -30,6 +32,7 @@ const (
 type usage struct {
 	Host string `json:"host"`
 	Role role   `json:"role"`
+	Cell string `json:"cell,omitempty"`
 	// StartTime is that of the measured phase on the host's clock, and Seconds counts from it.
 	StartTime time.Time      `json:"start_time"`
 	Seconds   float64        `json:"seconds"`
@@ -40,31 +43,31 @@ type usage struct {
 	// NetworkDrops are the packets that this interface has dropped, and SocketDrops the datagrams that full UDP sockets have.
 	NetworkDrops uint64  `json:"network_drops"`
 	SocketDrops  float64 `json:"socket_drops"`
-	// The server is the host's node or member. Its counters restart with it.
+	// The server is one node or member. Its counters restart with it.
 	ServerCPUSeconds    float64 `json:"server_cpu_seconds"`
 	ServerResidentBytes int     `json:"server_resident_bytes"`
 	// Metrics are a node's series other than 0. It is empty if the node did not answer.
 	Metrics map[string]float64 `json:"metrics,omitempty"`
 }
 
-// recordUsage writes a sample every usageInterval until ctx ends. server is nil on a host of clients.
-func (h *host) recordUsage(ctx context.Context, server *process) error {
+// recordUsage writes a sample every usageInterval until ctx ends.
+func (h *host) recordUsage(ctx context.Context, s *server) error {
 	var buffer bytes.Buffer
 	writer := gzip.NewWriter(&buffer)
 	proc, err := procfs.NewDefaultFS()
-	for at := time.Since(h.start).Truncate(usageInterval); err == nil && h.waitUntil(ctx, at); at += usageInterval {
+	for at := time.Since(h.start).Truncate(h.usageInterval); err == nil && h.waitUntil(ctx, at); at += h.usageInterval {
 		var sample usage
-		if sample, err = h.readUsage(ctx, proc, server); err == nil {
+		if sample, err = h.readUsage(ctx, proc, s); err == nil {
 			err = json.NewEncoder(writer).Encode(sample)
 		}
 	}
-	return errors.Join(err, writer.Close(), os.WriteFile(h.getResultPath(usageFileName), buffer.Bytes(), 0o600))
+	return errors.Join(err, writer.Close(), os.WriteFile(h.getResultPath(s.subdirectory, usageFileName), buffer.Bytes(), 0o600))
 }
 
-func (h *host) readUsage(ctx context.Context, proc procfs.FS, server *process) (usage, error) {
+func (h *host) readUsage(ctx context.Context, proc procfs.FS, s *server) (usage, error) {
 	stat, statErr := proc.Stat()
 	interfaces, networkErr := proc.NetDev()
-	sample := usage{Host: h.Host, Role: h.role, StartTime: h.start, Seconds: time.Since(h.start).Seconds(), CPU: stat.CPUTotal}
+	sample := usage{Host: h.Host, Role: h.role, Cell: h.cell, StartTime: h.start, Seconds: time.Since(h.start).Seconds(), CPU: stat.CPUTotal}
 	for name, counters := range interfaces {
 		if packetCount := counters.RxPackets + counters.TxPackets; name != "lo" && packetCount > sample.NetworkPackets {
 			sample.NetworkBytes, sample.NetworkPackets = counters.RxBytes+counters.TxBytes, packetCount
@@ -77,14 +80,14 @@ func (h *host) readUsage(ctx context.Context, proc procfs.FS, server *process) (
 		}
 	}
 	// A killed server has neither a process nor metrics.
-	if server != nil {
-		if process, err := proc.Proc(server.current.Load().Pid); err == nil {
+	if s.process != nil {
+		if process, err := proc.Proc(s.current.Load().Pid); err == nil {
 			processStat, _ := process.Stat()
 			sample.ServerCPUSeconds, sample.ServerResidentBytes = processStat.CPUTime(), processStat.ResidentMemory()
 		}
 	}
-	if h.role == nodeRole {
-		text, _ := h.fetchFromNode(ctx, "/metrics", usageInterval*3/4)
+	if s.adminAddress != "" {
+		text, _ := s.fetchAdminPath(ctx, "/metrics", metricsTimeout)
 		sample.Metrics = parseMetrics(text)
 	}
 	return sample, errors.Join(statErr, networkErr)
@@ -104,15 +107,15 @@ func parseMetrics(text []byte) map[string]float64 {
 	return valueBySeries
 }
 
-func (h *host) saveProfiles(ctx context.Context) {
-	if h.role != nodeRole || h.index%profileStride != 1 {
+func (h *host) saveProfiles(ctx context.Context, s *server) {
+	if !s.isProfiled {
 		return
 	}
-	for _, at := range []time.Duration{firstFaultAt - profileDuration - time.Second, zoneLossAt} {
+	for _, at := range h.profileTimes {
 		h.waitUntil(ctx, at)
-		profile, err := h.fetchFromNode(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", profileDuration.Seconds()), 3*profileDuration)
+		profile, err := s.fetchAdminPath(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", profileDuration.Seconds()), 3*profileDuration)
 		if err == nil {
-			err = os.WriteFile(h.getResultPath(fmt.Sprintf("cpu-%v.pprof", at.Seconds())), profile, 0o600)
+			err = os.WriteFile(h.getResultPath(s.subdirectory, fmt.Sprintf("cpu-%v.pprof", at.Seconds())), profile, 0o600)
 		}
 		if err != nil {
 			fmt.Printf("no CPU profile at %v: %v\n", at, err)
@@ -120,10 +123,10 @@ func (h *host) saveProfiles(ctx context.Context) {
 	}
 }
 
-func (h *host) fetchFromNode(ctx context.Context, path string, timeout time.Duration) ([]byte, error) {
+func (s *server) fetchAdminPath(ctx context.Context, path string, timeout time.Duration) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+h.getAdminAddress()+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+s.adminAddress+path, nil)
 	if err != nil {
 		return nil, err
 	}
