@@ -11,7 +11,7 @@ import { Fixture } from "../test/support/fixture.js";
 import { writeClip } from "./clip.js";
 import { CLASS_SIZES, joinClassmates, joinMember, PAIR_SIZES } from "./members.js";
 import { RsfuPlatform } from "./platforms.js";
-import { getMedian, measureLongestGap, summarizeFrames } from "./playback.js";
+import { measureLongestGap, summarizeFrames } from "./playback.js";
 
 const WARM_UP_MS = 12_000;
 /** Covers the restore, the next standby's links, and the second gap that a wrong bandwidth estimate would cause. */
@@ -64,6 +64,7 @@ async function countKeyframes(publishers) {
 async function measureFault({ cluster, room }, { student, publishers }, fault) {
   const { owner } = await cluster.getRoom(room);
   const [start, startKeyframeCount] = [await student.sumStatistics(), await countKeyframes(publishers)];
+  const startReceiverId = (await student.describePlayers())["tutor video"].stats?.trackIdentifier;
   const startTime = Date.now();
   const action = fault !== "none" && cluster.runNodeAction(owner, fault);
   await sleep(FAULT_PHASE_MS);
@@ -72,7 +73,7 @@ async function measureFault({ cluster, room }, { student, publishers }, fault) {
   const players = await student.describePlayers();
   await action;
   if (fault === "kill" || fault === "pause") await cluster.runNodeAction(owner, fault === "pause" ? "resume" : "restart");
-  const { frames } = players["tutor video"];
+  const { frames, stats } = players["tutor video"];
   const classmateGapsMs = Object.keys(players)
     .filter((name) => name.startsWith("classmate"))
     .map((name) => measureLongestGap(players[name].frames, startTime, endTime));
@@ -84,6 +85,7 @@ async function measureFault({ cluster, room }, { student, publishers }, fault) {
     // The two reports can each fall on either side of a packet.
     lostAudioMs:
       Math.round((end.time - start.time) / AUDIO_PACKET_MS - (end.audioPacketCount - start.audioPacketCount)) * AUDIO_PACKET_MS,
+    newLinks: Number(stats?.trackIdentifier !== startReceiverId),
     heightBefore: medianHeight,
     heightAfter: summarizeFrames(frames, startTime, endTime).medianHeight,
     framesPerSecondBefore: framesPerSecond,
@@ -92,10 +94,10 @@ async function measureFault({ cluster, room }, { student, publishers }, fault) {
 
 function printSummary(name, results) {
   const describeField = (field) => {
-    const values = results.map((result) => result[field]);
-    return `${field} ${getMedian(values)} (${Math.max(...values)})`;
+    const values = results.map((result) => result[field]).sort((first, second) => first - second);
+    return `${field} ${values.join(" ")}`;
   };
-  const fields = ["gapMs", "classmateGapMs", "keyframes", "lostAudioMs", "heightBefore", "heightAfter"];
+  const fields = ["gapMs", "classmateGapMs", "keyframes", "lostAudioMs", "newLinks", "heightBefore", "heightAfter"];
   console.log(`${name}: ${fields.flatMap((field) => (field in results[0] ? describeField(field) : [])).join(", ")}`);
 }
 
@@ -122,5 +124,5 @@ try {
 } finally {
   await Promise.all([fixture.stop(), rm(directory, { recursive: true })]);
 }
-console.log("Median (maximum):");
+console.log("All values, in ascending order:");
 for (const [name, results] of resultsByCase) if (results.length > 0) printSummary(name, results);

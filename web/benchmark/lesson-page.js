@@ -119,7 +119,8 @@ export async function sumStatistics() {
     streams.reduce((sum, stream) => sum + (stream.type === type && stream.kind === kind ? (stream[field] ?? 0) : 0), 0);
   return {
     time: Math.max(...streams.map(({ timestamp }) => timestamp)),
-    keyframeCount: sumField("outbound-rtp", "video", "keyFramesEncoded"),
+    // Firefox counts only the requests, which a new connection does not need for its first keyframe.
+    keyframeCount: sumField("outbound-rtp", "video", "keyFramesEncoded") || sumField("outbound-rtp", "video", "pliCount"),
     audioPacketCount: sumField("inbound-rtp", "audio", "packetsReceived") - sumField("inbound-rtp", "audio", "packetsDiscarded"),
   };
 }
