@@ -47,6 +47,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [One planner, relief, and the pace of joins](decisions/planner.md)
 - [Regions](decisions/regions.md)
 - [Cells](decisions/cells.md)
+- [Restoring a cell](decisions/restored-cell.md)
 - [Measured load](decisions/measured-load.md)
 - [Moves away from running nodes](decisions/move-budget.md)
 - [An overloaded node lowers the cameras' bitrate first](decisions/camera-reduction.md)

@@ -16,7 +16,8 @@ type cellCommand struct {
 	SetWeight   cellSetWeightCommand   `cmd:"" help:"Change a cell's share of the new rooms."`
 	Retire      cellRetireCommand      `cmd:"" help:"Give a cell no new room. Its rooms stay until they end."`
 	Remove      cellRemoveCommand      `cmd:"" help:"Take a retired cell off the map, once it has no room and no undelivered webhook."`
-	ForceRemove cellForceRemoveCommand `cmd:"" help:"State that a cell has stopped for good. Its rooms start again in the others, without their bans."`
+	ForceRemove cellForceRemoveCommand `cmd:"" help:"State that a cell has stopped for good. Its rooms start again in the others, without their bans, and earlier tokens are refused."`
+	Restore     cellRestoreCommand     `cmd:"" help:"Put a cell whose store was restored or emptied back into service, with the rooms of its backup. Earlier tokens are refused."`
 }
 
 type cellArgument struct {
@@ -35,6 +36,11 @@ type cellAddCommand struct {
 	cellArgument
 	PeerURL string `arg:"" name:"peer-url" help:"--advertise-peer-url of any of its nodes."`
 	Weight  *int   `placeholder:"N" help:"Its share of the new rooms, from 0 to 100. Default: 10, as the first cell has."`
+}
+
+type cellRestoreCommand struct {
+	cellArgument
+	PeerURL string `arg:"" name:"peer-url" help:"--advertise-peer-url of any of its nodes."`
 }
 
 type cellSetWeightCommand struct {
@@ -75,6 +81,10 @@ func (c *cellInitCommand) Run(ctx context.Context, parent *cellCommand) error {
 
 func (c *cellAddCommand) Run(ctx context.Context, parent *cellCommand) error {
 	return parent.sendCall(ctx, http.MethodPut, admin.CellRequest{PeerURL: c.PeerURL, Weight: c.Weight}, c.Cell)
+}
+
+func (c *cellRestoreCommand) Run(ctx context.Context, parent *cellCommand) error {
+	return parent.sendCall(ctx, http.MethodPost, admin.RestoreCellRequest{PeerURL: c.PeerURL}, c.Cell, "restore")
 }
 
 func (c *cellSetWeightCommand) Run(ctx context.Context, parent *cellCommand) error {

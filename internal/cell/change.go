@@ -17,12 +17,16 @@ type Change struct {
 	ID        string
 	Cell      Cell
 	IsRemoval bool
-	// IsForced states that the removed cell has stopped for good. The change then needs no other cell.
+	// IsForced states that the cell's store is lost, and that no node uses it. The change then needs no other cell.
+	// Unless it is a removal, Cell has the store that replaces the lost one.
 	IsForced bool
+	// Time becomes Map.LossTime if IsForced.
+	Time time.Time
 }
 
-// Initialize makes this cell the first one, with the rooms that it has. changeID is random. Repeating it changes nothing.
-func (c Coordinator) Initialize(ctx context.Context, changeID string, self Cell, startTime time.Time) error {
+// Initialize makes this cell the first one, with the rooms that it has. changeID is random, and the times are those of its store.
+// Repeating it changes nothing.
+func (c Coordinator) Initialize(ctx context.Context, changeID string, self Cell, startTime, lossTime time.Time) error {
 	state, err := c.ReadState(ctx)
 	switch {
 	case err != nil || state.GetMap().GetVersion() == 1:
@@ -30,7 +34,7 @@ func (c Coordinator) Initialize(ctx context.Context, changeID string, self Cell,
 	case len(state.Maps) > 0:
 		return fmt.Errorf("%w: cell %q already has version %d", ErrRefused, c.Name, state.GetMap().GetVersion())
 	}
-	state.Maps = []Map{{Changes: []string{changeID}, StartTime: startTime, Cells: []Cell{self}}}
+	state.Maps = []Map{{Changes: []string{changeID}, StartTime: startTime, LossTime: lossTime, Cells: []Cell{self}}}
 	return c.writeState(ctx, state)
 }
 
@@ -47,16 +51,21 @@ func (c Coordinator) Propose(ctx context.Context, change Change) error {
 	}
 	for _, other := range state.ListOtherCells() {
 		// The addresses in change may be the remedy for those in the map.
-		if other.Name == change.Cell.Name && !change.IsRemoval {
-			other = change.Cell
-		} else if other.Name == change.Cell.Name && change.IsForced {
+		if other.Name == change.Cell.Name && change.IsForced {
 			continue
+		} else if other.Name == change.Cell.Name && !change.IsRemoval {
+			other = change.Cell
 		}
 		if _, err := c.callWithMap(ctx, state, other, Request{}); err != nil && (!change.IsForced || errors.Is(err, ErrMapChanging)) {
 			return err
 		}
 	}
-	if err := c.requireNoRooms(ctx, state, change); err != nil {
+	if previous, _ := state.GetMap().FindCell(change.Cell.Name); change.IsForced && !change.IsRemoval {
+		err = c.requireReplacedStore(ctx, previous, change.Cell)
+	} else {
+		err = c.requireNoRooms(ctx, state, change)
+	}
+	if err != nil {
 		return err
 	}
 	return c.writeState(ctx, state.addMap(next))
@@ -65,7 +74,11 @@ func (c Coordinator) Propose(ctx context.Context, change Change) error {
 func applyChange(state State, change Change) (Map, error) {
 	current, name := state.GetMap(), change.Cell.Name
 	previous, isFound := current.FindCell(name)
-	next := Map{Changes: append(slices.Clone(current.Changes), change.ID), StartTime: current.StartTime, Cells: slices.Clone(current.Cells)}
+	next := current
+	next.Changes, next.Cells = append(slices.Clone(current.Changes), change.ID), slices.Clone(current.Cells)
+	if change.IsForced && change.Time.After(next.LossTime) {
+		next.LossTime = change.Time
+	}
 	switch index := slices.IndexFunc(next.Cells, func(c Cell) bool { return c.Name == name }); {
 	case len(state.Maps) == 0:
 		return next, fmt.Errorf("%w: %w", ErrRefused, ErrNoMap)
@@ -73,19 +86,22 @@ func applyChange(state State, change Change) (Map, error) {
 		return next, fmt.Errorf("%w: send the request to a node of a cell that stays, not to cell %q", ErrRefused, state.Name)
 	case !change.IsForced && current.Cells[0].Name != state.Name:
 		return next, fmt.Errorf("%w: the first cell is now %q", ErrMapChanging, current.Cells[0].Name)
-	case change.IsRemoval && (!isFound || previous.StoreID != change.Cell.StoreID):
+	case change.IsRemoval && previous.StoreID != change.Cell.StoreID, !isFound && (change.IsRemoval || change.IsForced):
 		return next, fmt.Errorf("%w: it has no cell %q", ErrRefused, name)
 	case change.IsRemoval && previous.Weight > 0 && !change.IsForced:
 		return next, fmt.Errorf("%w: cell %q has the weight %d; retire it first", ErrRefused, name, previous.Weight)
 	case change.IsRemoval:
 		next.Cells = slices.Delete(next.Cells, index, index+1)
+	case change.IsForced:
+		next.Cells[index] = change.Cell
+		next.Cells[index].Weight, next.Cells[index].IsRestored = previous.Weight, true
 	case !isFound:
 		next.Cells = append(next.Cells, change.Cell)
 	case previous.StoreID != change.Cell.StoreID:
-		return next, fmt.Errorf("%w: cell %q has the store %q, expected %q; if that is lost, remove the cell by force and add it again",
+		return next, fmt.Errorf("%w: cell %q has the store %q, expected %q; if that is lost, run `rsfu cell restore`",
 			ErrRefused, name, change.Cell.StoreID, previous.StoreID)
 	default:
-		next.Cells[index] = change.Cell
+		next.Cells[index].Weight, next.Cells[index].PeerURLs = change.Cell.Weight, change.Cell.PeerURLs
 	}
 	if next.SelectHome("") == "" {
 		if !change.IsForced {

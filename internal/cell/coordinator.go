@@ -17,11 +17,13 @@ import (
 
 var (
 	// ErrNoMap means that the store belongs to no cell.
-	ErrNoMap = errors.New("store has no map of cells; run `rsfu cell add` at another cell, or `rsfu cell init` if this is the only one")
+	ErrNoMap = errors.New("store has no map of cells; run `rsfu cell add` or `rsfu cell restore` at another cell, or `rsfu cell init` if this is the only one")
 	// ErrMapChanging means that a room cannot be created until its home has settled the latest map.
 	ErrMapChanging = errors.New("map of cells is changing")
 	// ErrMismatch means that two maps, or a map and a cell, do not belong together. Only an operator can end that.
 	ErrMismatch = errors.New("cells do not match")
+
+	errRestoring = fmt.Errorf("%w: the restored cell has not compared its rooms with those of the others", ErrMapChanging)
 )
 
 // Store is the cell's own. Every read is linearizable, and a write whose condition fails returns store.ErrFenced.
@@ -41,6 +43,8 @@ type Store interface {
 	// WriteForeignRooms writes foreign records if the cell's record has cellRevision. An empty cell deletes one.
 	// After an error, it may have written any of them.
 	WriteForeignRooms(ctx context.Context, cellRevision int64, cellsByRoom map[string]string) error
+	// DeleteRooms deletes the owner records and logs of rooms if the cell's record has cellRevision. After an error, it may have deleted any of them.
+	DeleteRooms(ctx context.Context, cellRevision int64, rooms []string) error
 }
 
 // Request is a call of another cell, which accepts Map before it reads any room.
@@ -48,6 +52,8 @@ type Request struct {
 	Map Map `json:"map"`
 	// FindRooms asks which of these rooms the cell has.
 	FindRooms []string `json:"find_rooms,omitempty"`
+	// CreatableDespite names a cell. It makes FindRooms ask for the rooms that the receiver can create although that cell has them.
+	CreatableDespite string `json:"creatable_despite,omitempty"`
 	// ListsRooms asks for all of its rooms, or with Home for those whose home that is in Map.
 	ListsRooms bool   `json:"lists_rooms,omitempty"`
 	Home       string `json:"home,omitempty"`
@@ -67,6 +73,8 @@ type Coordinator struct {
 	Store Store
 	// CallCell returns the result of Answer at a node that has the name and the store of target.
 	CallCell func(ctx context.Context, target Cell, request Request) (Reply, error)
+	// RecordMap, unless it is nil, gets the latest map of each read. That precedes any result that depends on the map.
+	RecordMap func(Map)
 }
 
 // ReadState fails with ErrMismatch if the store belongs to another cell.
@@ -90,6 +98,9 @@ func (c Coordinator) decodeState(record store.CellRecord) (state State, _ error)
 	}
 	if state.revision = record.Revision; state.Name != c.Name {
 		return state, fmt.Errorf("%w: setting cell is %q, but the store belongs to cell %q", ErrMismatch, c.Name, state.Name)
+	}
+	if c.RecordMap != nil {
+		c.RecordMap(state.GetMap())
 	}
 	return state, nil
 }
@@ -132,9 +143,13 @@ func (c Coordinator) Answer(ctx context.Context, request Request) (Reply, error)
 		if reply.Rooms, err = c.Store.ListStoredRooms(ctx); err == nil {
 			reply.BacklogSize, err = c.Store.CountBacklogEntries(ctx)
 		}
+	case request.ListsRooms && state.IsRestoring:
+		err = errRestoring
 	case request.ListsRooms:
 		reply.Rooms, err = c.Store.ListStoredRooms(ctx)
 		reply.Rooms = slices.DeleteFunc(reply.Rooms, func(room string) bool { return request.Map.SelectHome(room) != request.Home })
+	case request.CreatableDespite != "":
+		reply.Rooms, err = c.findCreatableRooms(ctx, request.FindRooms, request.CreatableDespite)
 	case len(request.FindRooms) > 0:
 		reply.Rooms, err = c.Store.FindRooms(ctx, request.FindRooms)
 	}
@@ -167,6 +182,16 @@ func (c Coordinator) Settle(ctx context.Context) error {
 		if _, err := c.callWithMap(ctx, state, other, Request{}); err != nil {
 			return err
 		}
+	}
+	if state.IsRestoring {
+		if err := c.deleteOutdatedRooms(ctx, state); err != nil {
+			return err
+		}
+		state.IsRestoring = false
+		if err := c.writeState(ctx, state); err != nil {
+			return err
+		}
+		return c.Settle(ctx)
 	}
 	if self, _ := state.GetMap().FindCell(c.Name); self.Weight > 0 {
 		if err := c.recordForeignRooms(ctx, state); err != nil {
@@ -245,8 +270,9 @@ func (c Coordinator) LocateRoom(ctx context.Context, room string) (cellName stri
 	switch home := state.GetMap().SelectHome(room); {
 	case err != nil:
 		return "", err
-	case len(state.Maps) == 0 && state.revision != 0:
-		// The rooms in a restored store may have started again in other cells.
+	case state.IsRestoring:
+		return "", errRestoring
+	case state.HasUnverifiedRooms():
 		return "", ErrNoMap
 	case location.IsStored:
 		return c.Name, nil

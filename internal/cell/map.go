@@ -18,6 +18,8 @@ type Cell struct {
 	Weight int `json:"weight"`
 	// PeerURLs reach some of its nodes. A node uses them until it has learned the current ones.
 	PeerURLs []string `json:"peer_urls,omitempty"`
+	// IsRestored tells that this store has replaced the cell's first one, and may have had rooms from a backup.
+	IsRestored bool `json:"restored,omitempty"`
 }
 
 // DefaultWeight is the weight of a cell for which the operator gives none.
@@ -29,6 +31,8 @@ type Map struct {
 	Changes []string `json:"changes"`
 	// StartTime is when the store of the first version was created.
 	StartTime time.Time `json:"start_time"`
+	// LossTime is that of the last forced change, or of a loss of the first store. The lost store may have revoked any earlier token, so every cell refuses those.
+	LossTime time.Time `json:"loss_time,omitzero"`
 	// Cells are in the order in which they were added.
 	Cells []Cell `json:"cells"`
 }
@@ -79,6 +83,8 @@ type State struct {
 	StoreID string `json:"store_id"`
 	// Maps has the last map that this cell has settled, which is empty in a new cell, and then those that it has accepted since.
 	Maps []Map `json:"maps"`
+	// IsRestoring is set from a restored cell's first map until it has deleted its outdated rooms.
+	IsRestoring bool `json:"restoring,omitempty"`
 
 	revision int64
 }
@@ -93,6 +99,9 @@ func (s State) GetMap() Map {
 
 // IsSettled reports whether the cell has a map, and can create every room whose home it is in that.
 func (s State) IsSettled() bool { return len(s.Maps) == 1 }
+
+// HasUnverifiedRooms reports whether the store is from a backup, whose rooms may have started again in other cells.
+func (s State) HasUnverifiedRooms() bool { return s.IsRestoring || len(s.Maps) == 0 && s.revision != 0 }
 
 // canCreate does not consider the room's foreign record.
 func (s State) canCreate(room string) bool {
@@ -125,7 +134,8 @@ func (s State) rankOtherCells(room string) []Cell {
 
 func (s State) addMap(next Map) State {
 	if len(s.Maps) == 0 {
-		s.Maps = []Map{{}}
+		entry, _ := next.FindCell(s.Name)
+		s.Maps, s.IsRestoring = []Map{{}}, entry.IsRestored
 	}
 	s.Maps = append(slices.Clone(s.Maps), next)
 	return s

@@ -32,7 +32,7 @@ func TestNewCellGetsItsShareAndNoOtherRoomChangesItsHome(t *testing.T) {
 
 func newInitializedStore(t *testing.T, s *simulation, name string) *simulatedStore {
 	added := s.addStore(name)
-	require.NoError(t, added.newCoordinator().Initialize(t.Context(), added.id, Cell{Name: name, StoreID: added.id, Weight: 1}, time.Time{}))
+	require.NoError(t, added.newCoordinator().Initialize(t.Context(), added.id, Cell{Name: name, StoreID: added.id, Weight: 1}, time.Time{}, time.Time{}))
 	return added
 }
 

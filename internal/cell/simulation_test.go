@@ -9,6 +9,7 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -49,9 +50,13 @@ type simulatedStore struct {
 	simulation *simulation
 	name, id   string
 	isLost     bool
+	isRestored bool
 	record     store.CellRecord
 	rooms      map[string]bool
 	foreign    map[string]string
+	// backup is a copy from an earlier step. uninterruptedRooms are those of its rooms that have not ended since.
+	backup             *simulatedStore
+	uninterruptedRooms map[string]bool
 }
 
 // execute runs operation atomically.
@@ -129,6 +134,16 @@ func (s *simulatedStore) WriteForeignRooms(_ context.Context, cellRevision int64
 	})
 }
 
+func (s *simulatedStore) DeleteRooms(_ context.Context, cellRevision int64, rooms []string) error {
+	return s.writeIfUnchanged(cellRevision, func() {
+		for _, room := range rooms {
+			require.False(s.simulation.t, s.rooms[room] && s.uninterruptedRooms[room], "deletion of room %q, which has not ended since the backup", room)
+			delete(s.rooms, room)
+			s.simulation.counts["outdated rooms"]++
+		}
+	})
+}
+
 // createRoom is a claim, which need not follow a LocateRoom.
 func (s *simulatedStore) createRoom(ctx context.Context, room string) {
 	guard, err := s.newCoordinator().GuardCreation(ctx, room)
@@ -157,6 +172,16 @@ func (s *simulatedStore) newCoordinator() Coordinator {
 func (s *simulatedStore) getState() State {
 	state, _ := s.newCoordinator().decodeState(s.record)
 	return state
+}
+
+func (s *simulatedStore) isAwaitingVerification() bool {
+	return s.isRestored && (len(s.getState().Maps) == 0 || s.getState().IsRestoring)
+}
+
+func (s *simulation) findLatestMap() Map {
+	return slices.MaxFunc(s.stores, func(a, b *simulatedStore) int {
+		return cmp.Compare(a.getState().GetMap().GetVersion(), b.getState().GetMap().GetVersion())
+	}).getState().GetMap()
 }
 
 func (s *simulation) addStore(name string) *simulatedStore {
@@ -190,6 +215,7 @@ func (s *simulation) runRandomAction(ctx context.Context) {
 		own.createRoom(ctx, room)
 	case draw < 50:
 		delete(own.rooms, room)
+		delete(own.uninterruptedRooms, room)
 	case draw < 70:
 		_ = own.newCoordinator().Settle(ctx)
 	case draw < 75:
@@ -211,6 +237,38 @@ func (s *simulation) loseRandomCell(ctx context.Context) {
 	s.addStore(lost.name)
 	s.startTask(func() {
 		s.proposeChange(ctx, survivor, Change{Cell: Cell{Name: lost.name, StoreID: lost.id}, IsRemoval: true, IsForced: true}, "forced removals")
+	})
+}
+
+func (s *simulation) backUpStores() {
+	for _, original := range s.stores {
+		original.backup = &simulatedStore{record: original.record, rooms: maps.Clone(original.rooms), foreign: maps.Clone(original.foreign)}
+		original.uninterruptedRooms = maps.Clone(original.rooms)
+	}
+}
+
+func (s *simulation) restoreBackup(lost *simulatedStore) *simulatedStore {
+	lost.isLost = true
+	restored := s.addStore(lost.name)
+	restored.record, restored.rooms, restored.foreign = lost.backup.record, lost.backup.rooms, lost.backup.foreign
+	restored.uninterruptedRooms, restored.isRestored = lost.uninterruptedRooms, true
+	return restored
+}
+
+// restoreRandomCell replaces a cell's store by its backup, and repeats the change at another cell until that has accepted it.
+func (s *simulation) restoreRandomCell(ctx context.Context) {
+	latest := s.findLatestMap()
+	members := slices.DeleteFunc(s.listRunningStores(), func(other *simulatedStore) bool { return !other.getState().isMember(latest) })
+	if len(members) < 2 {
+		return
+	}
+	s.random.Shuffle(len(members), reflect.Swapper(members))
+	lost, survivor := members[0], members[1]
+	restored := s.restoreBackup(lost)
+	s.startTask(func() {
+		for range 5 {
+			s.proposeChange(ctx, survivor, Change{Cell: Cell{Name: restored.name, StoreID: restored.id}, IsForced: true}, "restorations")
+		}
 	})
 }
 
@@ -245,7 +303,8 @@ func (s *simulation) advanceRandomTask() {
 
 func (s *simulation) listHolders(room string) (names []string) {
 	for _, other := range s.stores {
-		if other.rooms[room] && !other.isLost {
+		// A restored cell serves no room until it has deleted the outdated ones.
+		if other.rooms[room] && !other.isLost && !other.isAwaitingVerification() {
 			names = append(names, other.name)
 		}
 	}
@@ -255,16 +314,14 @@ func (s *simulation) listHolders(room string) (names []string) {
 // requireConvergence checks that without faults all cells settle, and that each finds every room in three steps.
 func (s *simulation) requireConvergence(ctx context.Context) {
 	s.suspend = nil
-	latest := slices.MaxFunc(s.stores, func(a, b *simulatedStore) int {
-		return cmp.Compare(a.getState().GetMap().GetVersion(), b.getState().GetMap().GetVersion())
-	}).getState().GetMap()
+	latest := s.findLatestMap()
 	members := map[string]*simulatedStore{}
 	for _, member := range s.stores {
-		if member.getState().isMember(latest) {
+		if !member.isLost && member.getState().isMember(latest) {
 			members[member.name] = member
 			_, err := member.newCoordinator().Accept(ctx, latest)
 			require.NoError(s.t, cmp.Or(err, member.newCoordinator().Settle(ctx)))
-		} else {
+		} else if !member.isLost {
 			require.Empty(s.t, member.rooms, "rooms of the removed cell %s", member.name)
 		}
 	}
@@ -287,14 +344,20 @@ func runSimulation(t *testing.T, seed uint64, counts map[string]int) {
 	s, ctx := &simulation{t: t, random: rand.New(rand.NewPCG(seed, 0)), counts: counts}, t.Context()
 	first := s.addStore("a")
 	first.rooms[simulatedRooms[0]] = true
-	require.NoError(t, first.newCoordinator().Initialize(ctx, "0", Cell{Name: first.name, StoreID: first.id, Weight: 1}, time.Time{}))
+	require.NoError(t, first.newCoordinator().Initialize(ctx, "0", Cell{Name: first.name, StoreID: first.id, Weight: 1}, time.Time{}, time.Time{}))
 	s.addStore("b")
 	s.addStore("c")
 	s.addStore("c")
-	losesCell := seed%4 == 0
+	losesCell, restoresCell := seed%4 == 0, seed%4 == 1
+	backupStep := stepCount/2 - 1 - s.random.IntN(stepCount/4)
 	for step := range stepCount {
-		if losesCell && step == stepCount/2 {
+		switch {
+		case step == backupStep:
+			s.backUpStores()
+		case step == stepCount/2 && losesCell:
 			s.loseRandomCell(ctx)
+		case step == stepCount/2 && restoresCell:
+			s.restoreRandomCell(ctx)
 		}
 		if len(s.tasks) < maxTaskCount {
 			s.startTask(func() { s.runRandomAction(ctx) })
@@ -304,7 +367,7 @@ func runSimulation(t *testing.T, seed uint64, counts map[string]int) {
 	for len(s.tasks) > 0 {
 		s.advanceRandomTask()
 	}
-	if !losesCell {
+	if !losesCell && !restoresCell {
 		s.requireConvergence(ctx)
 	}
 }
@@ -315,5 +378,5 @@ func TestEveryRoomStaysInOneCellWhileTheMapChanges(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { runSimulation(t, uint64(seed), counts) })
 	}
 	t.Log(counts)
-	require.Len(t, counts, 5, "kinds of events that have occurred")
+	require.Len(t, counts, 7, "kinds of events that have occurred")
 }

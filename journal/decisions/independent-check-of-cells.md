@@ -23,7 +23,7 @@ It found no gap in the argument. The runs were made with temporary programs, and
 
 ## What remains
 
-- A lost cell's restrictions cannot be recovered from a backup without the [export of a room](cells.md#what-remains). Replacing the token key before the forced removal keeps revoked tokens out, as a single cluster does by itself.
+- A lost cell's restrictions could not be recovered from a backup. [A restored cell](restored-cell.md) now keeps them.
 - A node that no other cell has reached still accepts a mistaken `rsfu cell init`.
 - A home whose store stalls for over 1 s passes a join to its agent, which holds it for 5 s even if the room is in another cell. A stall of 2 s delayed such a join by 6.2 s.
 - A redirect between cells does not compare the loads of two nodes, as a placement does.

@@ -11,6 +11,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/cell"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -125,6 +126,36 @@ func TestStalledOrLostCellDelaysOnlyItsOwnRooms(t *testing.T) {
 	c.runCommand("cell", "add", "cell-1", "http://"+c.Nodes[1].PeerAddress)
 	c.joinAtNode(1, stalledRoom, "student")
 	require.Equal(t, map[string]string{healthyRoom: "cell-0", stalledRoom: "cell-0"}, c.listCellsByRoom())
+}
+
+func TestRestoredCellKeepsTheBansOfItsBackup(t *testing.T) {
+	c := startClusterWithConfig(t, localcluster.Config{Cells: 2})
+	rooms, peerURL := listRoomsWithHome("cell-1", 3), "http://"+c.Nodes[1].PeerAddress
+	keptRoom, movedRoom, laterRoom := rooms[0], rooms[1], rooms[2]
+	c.runCommand("room", "ban", keptRoom, bannedIdentity)
+	c.runCommand("room", "ban", movedRoom, bannedIdentity)
+	restoreDisk := clustertest.BackUpDisk(t, c.Members[1])
+
+	// After the backup, one room ends and starts again in the other cell, and another gets a ban that the backup lacks.
+	c.runCommand("room", "ban", laterRoom, bannedIdentity)
+	c.runCommand("room", "force-delete", movedRoom)
+	c.runCommand("cell", "retire", "cell-1")
+	c.joinAtNode(0, movedRoom, "tutor")
+	revokedToken, err := c.Key.Sign(auth.Claims{
+		Room: laterRoom, Identity: bannedIdentity, Grants: auth.AllGrants(), IssuedAt: time.Now().Add(-2 * time.Second), ExpiresAt: time.Now().Add(time.Hour),
+	})
+	require.NoError(t, err)
+
+	c.Nodes[1].Kill()
+	restoreDisk()
+	require.NoError(t, c.Members[1].Start(newContext(t)))
+	require.NoError(t, c.Nodes[1].Start(newContext(t)))
+	c.requireFailedCommand("rsfu cell restore", "cell", "add", "cell-1", peerURL)
+	c.runCommand("cell", "restore", "cell-1", peerURL)
+	c.requireBanAtEveryNode(keptRoom)
+	c.joinAtNode(1, movedRoom, bannedIdentity)
+	require.Equal(t, "cell-0", runJSONCommand[admin.Room](c, "room", "show", movedRoom, "--admin-url="+c.Nodes[1].AdminURL).Cell)
+	c.requireRefusedJoin(revokedToken, protocol.CodeInvalidToken)
 }
 
 func TestPlainClusterKeepsWorkingAfterItHasBecomeTheFirstCell(t *testing.T) {

@@ -26,6 +26,7 @@ type Cells interface {
 	InitializeCell(ctx context.Context, name string) ([]Cell, error)
 	SetCell(ctx context.Context, name string, request CellRequest) ([]Cell, error)
 	RemoveCell(ctx context.Context, name string, isForced bool) ([]Cell, error)
+	RestoreCell(ctx context.Context, name, peerURL string) ([]Cell, error)
 }
 
 // Cell is one of the clusters that form the service.
@@ -46,6 +47,12 @@ type CellRequest struct {
 	// PeerURL is the advertise-peer-url of any of its nodes.
 	PeerURL string `json:"peer_url,omitempty"`
 	Weight  *int   `json:"weight,omitempty"`
+}
+
+// RestoreCellRequest is the body that gives a cell a restored or an empty store.
+type RestoreCellRequest struct {
+	// PeerURL is the advertise-peer-url of any node that uses that store.
+	PeerURL string `json:"peer_url"`
 }
 
 // SetCells must precede the first request.
@@ -70,6 +77,14 @@ func (s *Server) setCell(request *http.Request) (any, error) {
 		return nil, protocol.Errorf(CodeInvalidRequest, "weight is %d, expected 0 to %d", *body.Weight, cell.MaxWeight)
 	}
 	return describeMapChange(s.cells.SetCell(request.Context(), request.PathValue("cell"), body))
+}
+
+func (s *Server) restoreCell(request *http.Request) (any, error) {
+	var body RestoreCellRequest
+	if err := decodeBody(request, &body); err != nil {
+		return nil, err
+	}
+	return describeMapChange(s.cells.RestoreCell(request.Context(), request.PathValue("cell"), body.PeerURL))
 }
 
 func (s *Server) newCellRemovalHandler(isForced bool) handler {

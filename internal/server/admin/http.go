@@ -141,7 +141,7 @@ func validateRequest(request *http.Request) error {
 	if err != nil {
 		return protocol.Errorf(CodeInvalidRequest, "%v", err)
 	}
-	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages", "attributes", "groups", "{cell}"}, resource) || request.Method == http.MethodGet {
+	if !slices.Contains([]string{"mute", "grants", "move", "messages", "delete-messages", "attributes", "groups", "{cell}", "restore"}, resource) || request.Method == http.MethodGet {
 		err = decodeOptionalBody(request, &struct{}{})
 	}
 	return cmp.Or(validatePath(request), err)

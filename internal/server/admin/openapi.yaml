@@ -361,8 +361,17 @@ paths:
   /v1/cells/{cell}/force-remove:
     post:
       operationId: forceRemoveCell
-      summary: State that a cell has stopped for good. Its rooms start again in the others, without their restrictions.
+      summary: State that a cell has stopped for good. Its rooms start again in the others, without their restrictions. Every cell then refuses earlier tokens.
       parameters: [{$ref: "#/components/parameters/cell"}]
+      responses:
+        "200": {$ref: "#/components/responses/Cells"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/cells/{cell}/restore:
+    post:
+      operationId: restoreCell
+      summary: Put a cell whose store was restored or emptied back into service, with the rooms of its backup. Every cell then refuses earlier tokens.
+      parameters: [{$ref: "#/components/parameters/cell"}]
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/RestoreCellRequest"}}}}
       responses:
         "200": {$ref: "#/components/responses/Cells"}
         default: {$ref: "#/components/responses/Error"}
@@ -438,6 +447,11 @@ components:
       properties:
         peer_url: {type: string, description: The advertise-peer-url of any of its nodes. A new cell needs it.}
         weight: {type: integer, minimum: 0, maximum: 100, description: "Default: the current one, or 10."}
+    RestoreCellRequest:
+      type: object
+      required: [peer_url]
+      properties:
+        peer_url: {type: string, description: The advertise-peer-url of any of its nodes.}
     TrackKind: {type: string, enum: [audio, video, screen, screen_audio]}
     Track:
       type: object

@@ -55,7 +55,7 @@ func TestDocumentReferencesResolve(t *testing.T) {
 func TestDocumentSchemasHaveTheFieldsOfTheirTypes(t *testing.T) {
 	_, document := fetchDocument(t)
 	for _, value := range []any{
-		Cell{}, CellRequest{}, Room{}, Participant{}, Restriction{}, Node{}, Upgrade{}, MuteRequest{}, MoveRequest{}, protocol.Grants{}, protocol.Track{}, protocol.Error{},
+		Cell{}, CellRequest{}, RestoreCellRequest{}, Room{}, Participant{}, Restriction{}, Node{}, Upgrade{}, MuteRequest{}, MoveRequest{}, protocol.Grants{}, protocol.Track{}, protocol.Error{},
 		PendingRecording{}, protocol.AttributeChange{}, protocol.AttributeGrants{}, ParticipantQuality{}, quality.CurrentReport{}, room.QualityReport{},
 	} {
 		var names []string

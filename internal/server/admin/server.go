@@ -127,6 +127,7 @@ func (s *Server) listRoutes() map[string]handler {
 		"DELETE /v1/cells/{cell}":                             s.newCellRemovalHandler(false),
 		"POST /v1/cells/{cell}/init":                          s.initializeCell,
 		"POST /v1/cells/{cell}/force-remove":                  s.newCellRemovalHandler(true),
+		"POST /v1/cells/{cell}/restore":                       s.restoreCell,
 	}
 }
 

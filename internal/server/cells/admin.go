@@ -99,7 +99,7 @@ func (s *Service) InitializeCell(ctx context.Context, name string) ([]admin.Cell
 	coordinator := s.coordinator
 	coordinator.Name = name
 	self := cell.Cell{Name: name, StoreID: s.config.Store.ID(), Weight: cell.DefaultWeight, PeerURLs: []string{s.config.Self.PeerURL}}
-	if err := coordinator.Initialize(ctx, newChangeID(), self, s.config.Store.GetStartTime()); err != nil {
+	if err := coordinator.Initialize(ctx, newChangeID(), self, s.config.Store.GetStartTime(), s.config.Store.GetLossTime()); err != nil {
 		return nil, err
 	}
 	if s.config.Name == "" {
@@ -113,7 +113,7 @@ func (s *Service) requireNoRecentMismatch() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if elapsed := time.Since(s.mismatchTime); elapsed < mismatchTimeout {
-		return fmt.Errorf("%w: another cell called %s ago, and its map has cell %q with an earlier store; run `rsfu cell force-remove` and `rsfu cell add` there",
+		return fmt.Errorf("%w: another cell called %s ago, and its map has cell %q with an earlier store; run `rsfu cell restore` there",
 			cell.ErrRefused, elapsed.Round(time.Second), s.config.Name)
 	}
 	return nil
@@ -130,14 +130,34 @@ func (s *Service) SetCell(ctx context.Context, name string, request admin.CellRe
 		return nil, fmt.Errorf("%w: it has no cell %q, and adding one needs peer_url", cell.ErrRefused, name)
 	}
 	if request.PeerURL != "" {
-		target, err := s.inspectCell(ctx, name, request.PeerURL)
-		if err != nil {
-			return nil, fmt.Errorf("%w: %w", cell.ErrRefused, err)
+		if err := s.setAddresses(ctx, &entry, request.PeerURL); err != nil {
+			return nil, err
 		}
-		urls := listPeerURLs(target.Nodes)
-		entry.StoreID, entry.PeerURLs = target.StoreID, urls[:min(len(urls), maxPeerURLCount)]
 	}
 	return s.proposeChange(ctx, cell.Change{Cell: entry})
+}
+
+// RestoreCell replaces the lost store of a cell by the one that the node at peerURL uses. Repeating it changes nothing.
+func (s *Service) RestoreCell(ctx context.Context, name, peerURL string) ([]admin.Cell, error) {
+	restored := cell.Cell{Name: name}
+	if err := s.setAddresses(ctx, &restored, peerURL); err != nil {
+		return nil, err
+	}
+	if previous, _ := s.GetState().GetMap().FindCell(name); previous.StoreID == restored.StoreID {
+		return s.waitForSettlement(ctx)
+	}
+	return s.proposeChange(ctx, cell.Change{Cell: restored, IsForced: true})
+}
+
+// setAddresses gives entry the store and the peer URLs of the cell at peerURL.
+func (s *Service) setAddresses(ctx context.Context, entry *cell.Cell, peerURL string) error {
+	target, err := s.inspectCell(ctx, entry.Name, peerURL)
+	if err != nil {
+		return fmt.Errorf("%w: %w", cell.ErrRefused, err)
+	}
+	urls := listPeerURLs(target.Nodes)
+	entry.StoreID, entry.PeerURLs = target.StoreID, urls[:min(len(urls), maxPeerURLCount)]
+	return nil
 }
 
 // inspectCell returns the status of the cell at peerURL, if all of its nodes and of this cell's have their setting cell.
@@ -181,7 +201,7 @@ func (s *Service) proposeChange(ctx context.Context, change cell.Change) ([]admi
 	if s.config.Name == "" {
 		return nil, fmt.Errorf("%w: node %q has no setting cell", cell.ErrRefused, s.config.Self.Name)
 	}
-	change.ID = newChangeID()
+	change.ID, change.Time = newChangeID(), time.Now()
 	if err := s.coordinator.Propose(ctx, change); err != nil {
 		return nil, err
 	}

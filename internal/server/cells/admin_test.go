@@ -23,7 +23,7 @@ func TestCellThatLostItsStoreIsNotInitializedWhileAnotherCalls(t *testing.T) {
 		require.ErrorIs(t, err, cell.ErrMismatch)
 		_, err = s.InitializeCell(t.Context(), "own")
 		require.ErrorIs(t, err, cell.ErrRefused)
-		require.ErrorContains(t, err, "force-remove")
+		require.ErrorContains(t, err, "rsfu cell restore")
 
 		time.Sleep(mismatchTimeout)
 		_, err = s.InitializeCell(t.Context(), "own")

@@ -40,7 +40,7 @@ func (s *Service) RouteHello(ctx context.Context, hello protocol.Hello, room str
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	name, err := s.FindRoomCell(ctx, room, hello.Redirected)
-	if errors.Is(err, cell.ErrMapChanging) || errors.Is(err, cell.ErrNoMap) {
+	if errors.Is(err, cell.ErrMapChanging) || errors.Is(err, cell.ErrNoMap) || err != nil && s.GetState().HasUnverifiedRooms() {
 		return nil, newRetryError(err)
 	}
 	// Without the store, the agent still knows the running rooms, and holds the other hellos.

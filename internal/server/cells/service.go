@@ -25,6 +25,7 @@ type Store interface {
 	cell.Store
 	IsFinalized() bool
 	GetStartTime() time.Time
+	GetLossTime() time.Time
 }
 
 // Config describes a Service.
@@ -57,6 +58,8 @@ type Service struct {
 	contacts map[string]*contact
 	// mismatchTime is that of the last call from a cell whose map has this one with another store.
 	mismatchTime time.Time
+	// lossTime is the latest cell.Map.LossTime in any read of the store, which can be newer than state.
+	lossTime time.Time
 }
 
 // node is what other cells know about a node.
@@ -75,7 +78,7 @@ func New(ctx context.Context, config Config) (*Service, error) {
 		config: config, refreshWakeup: make(chan struct{}, 1), exchangeWakeup: make(chan struct{}, 1),
 		nodes: map[string]node{}, contacts: map[string]*contact{},
 	}
-	s.coordinator = cell.Coordinator{Name: config.Name, Store: config.Store, CallCell: s.callCell}
+	s.coordinator = cell.Coordinator{Name: config.Name, Store: config.Store, CallCell: s.callCell, RecordMap: s.recordLossTime}
 	state, err := s.coordinator.ReadState(ctx)
 	// The nodes of the first cell get their setting one after another. Without a store, the node starts as any other does.
 	if errors.Is(err, cell.ErrMismatch) && (config.Name != "" || state.GetMap().GetVersion() > 1) {
@@ -98,6 +101,21 @@ func (s *Service) GetState() cell.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.state
+}
+
+// GetLossTime returns the latest cell.Map.LossTime that this node has read.
+func (s *Service) GetLossTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lossTime
+}
+
+func (s *Service) recordLossTime(latest cell.Map) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if latest.LossTime.After(s.lossTime) {
+		s.lossTime = latest.LossTime
+	}
 }
 
 // RecordUpdate takes each update of the store's watch.

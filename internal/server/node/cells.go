@@ -22,18 +22,24 @@ func (n *node) joinCell(ctx context.Context, roomStore *etcdstore.Store, signali
 		return err
 	}
 	n.store, n.webhooks.Cell = n.cells.GuardClaims(n.store), n.config.Cell
-	// Only the cell of a room judges the age of its tokens.
+	// The age of a token is checked after the room's location, whose read can yield a later loss time.
 	signalingConfig.VerifyToken = n.credentials.verifyToken
 	signalingConfig.Redirect = func(route cluster.Route) (*protocol.Node, error) {
 		hello := route.Attach.Hello
-		if target, err := n.cells.RouteHello(n.ctx, hello, route.Room, route.Attach.Claims); target != nil || err != nil || hello.Join == nil {
+		target, err := n.cells.RouteHello(n.ctx, hello, route.Room, route.Attach.Claims)
+		if err != nil || hello.Join == nil {
 			return target, err
 		}
-		verify := refuseEarlierTokens(n.getServiceStartTime(roomStore), roomStore.GetLossTime, n.credentials.verifyToken)
+		// A node that would redirect refuses the token too, because a client ends only once all of its URLs have refused.
+		getLossTime := n.cells.GetLossTime
+		if n.cells.GetState().GetMap().GetVersion() == 0 {
+			getLossTime = roomStore.GetLossTime
+		}
+		verify := refuseEarlierTokens(n.getServiceStartTime(roomStore), getLossTime, n.credentials.verifyToken)
 		if _, err := verify(hello.Join.Token, time.Now()); err != nil && !errors.Is(err, auth.ErrTokenExpired) {
 			return nil, protocol.Errorf(protocol.CodeInvalidToken, "%v", err)
 		}
-		return nil, nil
+		return target, nil
 	}
 	return nil
 }

@@ -23,6 +23,8 @@ const (
 	keyPageSize = 10_000
 	// maxForeignWriteCount is the number of concurrent transactions on foreign records. New rooms wait for all of them.
 	maxForeignWriteCount = 16
+	// maxDeletedRoomCount keeps a transaction of listRoomDeletions below etcd's limit of 128 operations.
+	maxDeletedRoomCount = 20
 )
 
 // requireCreation returns the conditions of a claim of a room without an owner record.
@@ -188,6 +190,25 @@ func (s *Store) writeForeignBatch(ctx context.Context, cellRevision int64, rooms
 		}
 		write.onSuccess = append(write.onSuccess, operation)
 	}
+	return s.executeOrFence(ctx, write)
+}
+
+// DeleteRooms implements cell.Store.
+func (s *Store) DeleteRooms(ctx context.Context, cellRevision int64, rooms []string) error {
+	for batch := range slices.Chunk(rooms, maxDeletedRoomCount) {
+		write := transaction{conditions: []clientv3.Cmp{requireRevision(cellKey, "=", cellRevision)}, timeout: bulkTimeout}
+		for _, room := range batch {
+			write.onSuccess = append(write.onSuccess, listRoomDeletions(newRoomKeys(room))...)
+		}
+		if err := s.executeOrFence(ctx, write); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// executeOrFence returns store.ErrFenced if a condition of write fails.
+func (s *Store) executeOrFence(ctx context.Context, write transaction) error {
 	result, err := s.execute(ctx, write)
 	if err == nil && !result.succeeded {
 		return store.ErrFenced

@@ -200,7 +200,7 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.
 	ctx, cancel := context.WithTimeout(ctx, bulkTimeout)
 	defer cancel()
 	keys, receiptKey := newRoomKeys(room), receiptPrefix+receipt.ID
-	writes := append(listLogDeletions(keys), clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.version))
+	writes := listRoomDeletions(keys)
 	if receipt.ID != "" {
 		if err := s.trimReceipts(ctx); err != nil {
 			return err
@@ -224,6 +224,11 @@ func (s *Store) ForceDeleteRoom(ctx context.Context, room string, receipt store.
 		err = s.executeWithoutReceipt(ctx, receiptKey, write)
 	}
 	return err
+}
+
+// listRoomDeletions returns the operations that delete a room whether or not it has an owner.
+func listRoomDeletions(keys roomKeys) []clientv3.Op {
+	return append(listLogDeletions(keys), clientv3.OpDelete(keys.owner), clientv3.OpDelete(keys.version))
 }
 
 // deleteOwnership deletes the owner record and runs logOperations, if fence holds.
