@@ -62,6 +62,9 @@ type Config struct {
 	// OnSpeakersChange receives the sorted identities of those who speak, which may include the session's own.
 	// They must not be modified.
 	OnSpeakersChange func(identities []string)
+	// OnPacketTimeChange receives the duration of audio that an overloaded node asks for in each packet of the microphone, and
+	// 0 when it no longer asks. An application that can set its Opus encoder's frame size should follow it.
+	OnPacketTimeChange func(packetTime time.Duration)
 	// OnQualityChange receives each change of a participant's connection quality, the session's own included. Everyone
 	// starts as protocol.QualityGood, and a degraded participant that leaves returns to it.
 	OnQualityChange func(protocol.ParticipantQuality)

@@ -113,6 +113,8 @@ func (d *driver) notifyApplication(effect clientstate.Effect) {
 		}
 	case clientstate.LayerDemandChanged:
 		s.applyLayerDemand(effect)
+	case clientstate.PacketTimeChanged:
+		callIfSet(s.config.OnPacketTimeChange, effect.Duration)
 	case clientstate.SpeakersChanged:
 		callIfSet(s.config.OnSpeakersChange, effect.Identities)
 	case clientstate.QualityChanged:

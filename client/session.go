@@ -108,8 +108,9 @@ func startSession(config Config) (*Session, error) {
 	}
 	machineConfig := clientstate.Config{
 		LayerCounts: map[string]int{}, Codecs: config.VideoCodecs, ReportsSpeakers: config.OnSpeakersChange != nil, ReportsQuality: config.OnQualityChange != nil,
-		Join:   protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
-		Secret: rand.Text(), NoStandby: config.NoStandby, MovesTransport: !config.NoMovingTransport, Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
+		ReportsPacketTime: config.OnPacketTimeChange != nil,
+		Join:              protocol.Join{Token: strings.TrimSpace(config.Token), AutoSubscribe: !config.ManualSubscribe},
+		Secret:            rand.Text(), NoStandby: config.NoStandby, MovesTransport: !config.NoMovingTransport, Fingerprint: certificate.Fingerprint(), Random: securerand.New(),
 	}
 	for _, url := range config.URLs {
 		machineConfig.URLs = append(machineConfig.URLs, strings.TrimSuffix(url, "/"))

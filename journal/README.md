@@ -51,6 +51,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Measured load](decisions/measured-load.md)
 - [Moves away from running nodes](decisions/move-budget.md)
 - [An overloaded node lowers the cameras' bitrate first](decisions/camera-reduction.md)
+- [An overloaded node asks for audio packets of 60 ms](decisions/long-audio-packets.md)
 - [One controller for a node's overload](decisions/overload-controller.md)
 - [Joins and media on an overloaded cluster](decisions/overload.md). **Partly superseded** by [the overload controller](decisions/overload-controller.md)
 - [Limits before authentication](decisions/admission-limits.md)

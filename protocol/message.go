@@ -58,6 +58,7 @@ type ServerMessage struct {
 	Paused      *Paused      `json:"paused,omitzero"`
 	Layers      *Layers      `json:"layers,omitzero"`
 	Speakers    *Speakers    `json:"speakers,omitzero"`
+	PacketTime  *PacketTime  `json:"packet_time,omitzero"`
 	Quality     *Quality     `json:"quality,omitzero"`
 	Lossy       []*Message   `json:"lossy,omitempty"`
 	History     *HistoryPage `json:"history,omitzero"`

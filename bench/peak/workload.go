@@ -127,7 +127,7 @@ var roomTypes = [...]roomType{
 type workload struct {
 	RoomScale         float64 `default:"1" help:"Factor for each node's rooms."`
 	MessagesPerMinute float64 `default:"1" help:"Durable messages of each person."`
-	FixedBitrate      bool    `help:"Make the cameras ignore the bitrate limit that a node announces. A browser follows it."`
+	FixedBitrate      bool    `help:"Make the cameras and microphones ignore the reductions that a node asks for. A browser follows them."`
 	KeepChanges       bool    `help:"Do not undo the random changes. They open muted microphones, which adds half to the load until the zone is lost."`
 }
 

@@ -33,6 +33,7 @@ type Room struct {
 	limitHandler       atomic.Pointer[LimitHandler]
 	demandHandler      atomic.Pointer[DemandHandler]
 	speakerHandler     atomic.Pointer[SpeakerHandler]
+	longPacketHandler  atomic.Pointer[LongPacketHandler]
 	loudnessHandler    atomic.Pointer[LoudnessHandler]
 	qualityHandler     atomic.Pointer[QualityHandler]
 	measurementHandler atomic.Pointer[MeasurementHandler]

@@ -30,6 +30,7 @@ type shedding struct {
 	paddedAt   time.Time
 	// reducedBitrate is what the subscribers lack because of the Directive.VideoReduction. The peers add to it as to report.
 	reducedBitrate float64
+	longPackets    longPacketRequests
 }
 
 // peerShedding is a subscriber's part.
@@ -44,6 +45,8 @@ type peerShedding struct {
 	repairs   overload.RepairRation
 	// refusedCopiesAt is the time of the last copy refusal.
 	refusedCopiesAt time.Time
+	// microphoneIndexSum belongs to takeMicrophonePackets.
+	microphoneIndexSum uint64
 }
 
 func (s *shedding) needsDemand() bool { return s.directive.NeedsDemand || s.backlog.IsLate() }
@@ -96,7 +99,7 @@ func (r *router) finishReport() {
 	s, packetsOut := &r.shedding, r.room.usage.packetsOut.Load()
 	seconds := r.now.Sub(s.reportedAt).Seconds()
 	s.report.PacketRate = float64(packetsOut-s.packetsOut) / max(seconds, maintenanceInterval.Seconds())
-	packetRate := s.reducedBitrate / videoPacketBits
+	packetRate := s.reducedBitrate/videoPacketBits + s.longPackets.update(r, max(r.now.Sub(s.reportedAt), maintenanceInterval))
 	if demand, allocation := s.report.Demand, s.report.Allocation; s.directive.IsActive {
 		packetRate += (demand.Audio-allocation.Audio)/audioPacketBits + (demand.Video-allocation.Video)/videoPacketBits
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
 )
 
-// Stats holds an Engine's counters. All but Transports and VideoReduction are totals since Start.
+// Stats holds an Engine's counters. All but Transports, VideoReduction and LongPacketShare are totals since Start.
 type Stats struct {
 	// Transports is the number of transports in the current tables.
 	Transports uint64 `json:"transports"`
@@ -30,6 +30,8 @@ type Stats struct {
 	AudioPauses uint64 `json:"audio_pauses"`
 	// VideoReduction is the fraction of its bitrate that each camera gives up now, because the node is overloaded.
 	VideoReduction float64 `json:"video_reduction"`
+	// LongPacketShare is the fraction of the rooms whose microphones are asked for long packets, for the same reason.
+	LongPacketShare float64 `json:"long_packet_share"`
 	// LayerSwitches counts the moves of a subscriber to another spatial layer.
 	LayerSwitches uint64 `json:"layer_switches"`
 	// Panics counts the internal errors that each ended one transport or dropped one datagram.
@@ -128,7 +130,8 @@ func (e *Engine) Stats() Stats {
 		*field = uint64(e.counters[i].Load())
 	}
 	stats.Drops.TCPBacklog, stats.Relay = e.tcpGroup.DropCount.Load(), e.relay.flows.Stats()
-	stats.VideoReduction = e.overload.getDirective().VideoReduction
+	reduction := e.overload.getDirective().Reduction
+	stats.VideoReduction, stats.LongPacketShare = reduction.VideoReduction, reduction.LongPacketShare
 	return stats
 }
 

@@ -189,6 +189,11 @@ The restore times are those of the people on machines that were not starved, in 
 In both, nearly all of the zone's rooms went back within 10 s of its return, and no claim was a `reclaim`. Run 7 is within 1.1 times the limit of two links for a pause and a zone, so at 60 nodes nothing but capacity stood in its way.
 It had 141 evacuations, 79 of them during or after the zone's loss. The restart at 95 s lost no audio in either run, but its audio gap reached 0.7 s in run 7, which was not traced.
 
+## Short runs on 12 nodes: long audio packets
+
+**Question.** A survivor of the zone needs a sixth more packets than its link carries, and half of them are audio. [Packets of 60 ms](long-audio-packets.md) should save a third of the link.
+Do they come soon enough in a takeover, and does the return to 20 ms cause new loss? Only these links have the packet limit and the stalls. The runs alternate with 15c6ba23 on one set of 27 machines.
+
 ## What stands in the way
 
 **The links.** A survivor of the zone needs 220,000 to 260,000 packets a second with reduced cameras. In run 6, the best links carried 268,000, and a third of them dropped packets from about 210,000 on. The nodes' machines were idle for 40% meanwhile.

@@ -35,6 +35,7 @@ export class MediaDriver {
   readonly #repeater = new FrameRepeater();
   readonly #playoutDelays = new PlayoutDelayCarrier();
   #startKbps = DEFAULT_START_KBPS;
+  #packetTimeMs = 0;
   #nextReceiverPollTime = 0;
   #nextEstimatePollTime = 0;
   #sources: ReadonlyMap<string, OutgoingTrack> = new Map();
@@ -50,6 +51,10 @@ export class MediaDriver {
     if (effect.type === "selectTransports") {
       this.#selection = effect.selection;
       return this.#routeMedia();
+    }
+    if (effect.type === "setPacketTime") {
+      this.#packetTimeMs = effect.packetTimeMs;
+      return this.#applyPacketTime();
     }
     try {
       this.#applyTransportEffect(effect);
@@ -80,6 +85,7 @@ export class MediaDriver {
     for (const { id, peer } of this.#transports.values()) {
       peer.maintainStandbyPair(now).catch((error: unknown) => this.#failTransport(id, error));
     }
+    this.#applyPacketTime();
     if (now >= this.#nextReceiverPollTime) {
       this.#nextReceiverPollTime = now + RECEIVER_POLL_INTERVAL_MS;
       this.#host.handleReceiversChanged();
@@ -112,7 +118,15 @@ export class MediaDriver {
     }
   }
 
-  #applyTransportEffect(effect: Exclude<MediaEffect, { type: "selectTransports" }>): void {
+  /** Only a remote description can set the packet time, so the transport to send on offers again. */
+  #applyPacketTime(): void {
+    const transport = this.#transports.get(this.#selection.sendId);
+    if (!transport || transport.peer.packetTimeMs === this.#packetTimeMs) return;
+    transport.peer.packetTimeMs = this.#packetTimeMs;
+    this.#reportOutput(transport.id, transport.negotiator.requestOffer());
+  }
+
+  #applyTransportEffect(effect: Exclude<MediaEffect, { type: "selectTransports" | "setPacketTime" }>): void {
     if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
     const transport = this.#transports.get(effect.transportId);
     // Opening it may have failed.

@@ -11,6 +11,11 @@ export function configureOpusEncoder(section: string, isMusic: boolean): string 
   return appendParameters(section, isMusic ? MUSIC_PARAMETERS : SPEECH_PARAMETERS);
 }
 
+/** Returns one `section` of a node's description with which the encoder sends packets of `packetTimeMs`, unless that is 0. */
+export function setPacketTime(section: string, packetTimeMs: number): string {
+  return packetTimeMs === 0 ? section : section.replace(/^a=rtpmap:\d+ opus\//m, `a=ptime:${packetTimeMs}\r\n$&`);
+}
+
 /** Returns one `section` of a local description with a decoder for two channels. Chromium would mix them into one. */
 export function configureStereoDecoder(section: string): string {
   return /[ ;]stereo=1/.test(section) ? section : appendParameters(section, STEREO_PARAMETER);

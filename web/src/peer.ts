@@ -5,7 +5,7 @@ import type { OutgoingTrack } from "./encodings.js";
 import { isFirefox } from "./firefox.js";
 import { GatheringWatchdog, lacksCandidates } from "./gathering-watchdog.js";
 import type { SdpEndpoint } from "./negotiator.js";
-import { configureOpusEncoder, configureStereoDecoder } from "./opus.js";
+import { configureOpusEncoder, configureStereoDecoder, setPacketTime } from "./opus.js";
 import { selectUplinkOrientation } from "./orientation.js";
 import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
 import type { Offer, StartedStream, TrackInfo } from "./protocol.js";
@@ -33,6 +33,8 @@ export interface PeerListener {
 export class Peer implements SdpEndpoint {
   /** Takes effect with the next remote description. A change overwrites the estimate that the connection has learned. */
   startKbps: number;
+  /** The audio in each packet of a microphone, or 0 for the browser's default. It takes effect with the next remote description. */
+  packetTimeMs = 0;
   readonly standbyPair = new StandbyPair(!isFirefox());
   readonly #transportId: number;
   #connection: RTCPeerConnection;
@@ -247,7 +249,11 @@ export class Peer implements SdpEndpoint {
       .map((section) => {
         const mid = readMid(section);
         const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
-        return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.trackKind === "screen_audio");
+        const configured = configureOpusEncoder(
+          uplink?.pauseInactiveLayers(section) ?? section,
+          uplink?.trackKind === "screen_audio",
+        );
+        return uplink?.trackKind === "audio" ? setPacketTime(configured, this.packetTimeMs) : configured;
       });
     const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
       /^a=msid:\S+ \S+/gm,

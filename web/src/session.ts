@@ -287,6 +287,7 @@ export class Session extends Emitter<SessionEvents> {
         hedgesAudio: standby && hedgedAudio,
         movesTransport: movingTransport && followsNominations(),
         reportsSpeakers: true,
+        reportsPacketTime: true,
         reportsQuality: true,
         codecs: listDecodableCodecs(),
         getRandom: Math.random,

@@ -12,12 +12,14 @@ export const CAPABILITY_LINKS = "links";
 export const CAPABILITY_MESSAGES = "messages";
 export const CAPABILITY_MOVING_TRANSPORT = "moving_transport";
 export const CAPABILITY_NOMINATION = "nomination";
+export const CAPABILITY_PACKET_TIME = "packet_time";
 export const CAPABILITY_PREVIOUS_CREDENTIALS = "previous_credentials";
 export const CAPABILITY_QUALITY = "quality";
 export const CAPABILITY_SPEAKERS = "speakers";
 export const DEFAULT_RESUME_WINDOW_MS = 30000;
 export const EARLY_SUBPROTOCOL = "rsfu.v1.early";
 export const HELLO_HEARTBEAT_INTERVAL_MS = 500;
+export const LONG_PACKET_TIME_MS = 60;
 export const LOSSY_RATE = 150;
 export const MAIN_GROUP = "main";
 export const MAX_ASSIGNED_IDENTITIES = 512;
@@ -81,6 +83,7 @@ export interface ServerMessage {
   paused?: Paused;
   layers?: Layers;
   speakers?: Speakers;
+  packet_time?: PacketTime;
   quality?: Quality;
   lossy?: MessageInfo[];
   history?: HistoryPage;
@@ -240,6 +243,10 @@ export interface Layers {
 
 export interface Speakers {
   identities?: string[];
+}
+
+export interface PacketTime {
+  ms?: number;
 }
 
 export interface Quality {

@@ -73,6 +73,7 @@ func (r *Replica) attachSession(session *session, attach Attach) {
 	isFirstAttach, resume, keepsTransport := session.generation == 0, hello.Resume, r.mayKeepTransport(session, attach)
 	session.generation, session.absentFor, r.attached[id] = hello.Generation, 0, session
 	session.connection = &connection{id: id, receivedAt: r.uptime, keepsLinks: hello.HasCapability(protocol.CapabilityLinks)}
+	session.connection.takesPacketTime = hello.HasCapability(protocol.CapabilityPacketTime)
 	session.connection.takesSpeakers = hello.HasCapability(protocol.CapabilitySpeakers)
 	if hello.HasCapability(protocol.CapabilityQuality) {
 		session.connection.quality = &qualitySubscription{}

@@ -23,6 +23,7 @@ const (
 // startNegotiation continues or begins negotiation on a connection that was just welcomed.
 func (r *Replica) startNegotiation(session *session, keptTransport bool, firstOffer *protocol.Offer) {
 	r.sendSpeakers(session)
+	r.longPackets.sendPacketTime(r, session)
 	switch {
 	case session.connection == nil:
 	case keptTransport:

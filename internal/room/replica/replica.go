@@ -70,7 +70,8 @@ type Replica struct {
 	// ownerLimits are the last ones that an owner has sent. The next activation applies them.
 	ownerLimits LinkLimits
 	// speakers is immutable, because messages share it.
-	speakers []string
+	speakers    []string
+	longPackets LongPackets
 	// announcedGroups are the groups by which speakers and quality were last filtered.
 	announcedGroups protocol.Groups
 	// mergesOffersAt is the uptime from which a replica that is not active may delay offers again.

@@ -89,6 +89,9 @@ type connection struct {
 	// takesSpeakers tells that the client has protocol.CapabilitySpeakers.
 	takesSpeakers bool
 	sentSpeakers  []string
+	// takesPacketTime tells that the client has protocol.CapabilityPacketTime.
+	takesPacketTime bool
+	sentPacketTime  protocol.PacketTime
 	// quality is nil unless the client has protocol.CapabilityQuality.
 	quality *qualitySubscription
 	history historyQueries

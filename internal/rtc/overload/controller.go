@@ -129,14 +129,15 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	hedgedRate := float64(sample.HedgedPackets-previous.HedgedPackets) / elapsed.Seconds()
 	repairRate := retransmissionRate + hedgedRate
 	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive, &c.reduction)
-	c.reduction.update(now, max(c.cpu.getPressure(), c.link.getPressure(now), predictTakeoverPressure(sent.packets, hedgedRate)))
-	c.fullLink.update(now, c.link.detector.hasLastingEvidence(now), c.reduction.getReduction())
+	evidence := max(c.cpu.getPressure(), c.link.getPressure(now), predictTakeoverPressure(sent.packets, hedgedRate))
+	c.reduction.update(now, evidence, c.link.detector.originals.computeMedian().packets, c.link.detector.proven.getRate().packets)
+	c.fullLink.update(now, c.link.detector.hasLastingEvidence(now), c.reduction.getReduction().VideoReduction)
 
 	limit, isLossShared := c.cpu.limit.intersect(c.link.limit), c.link.isLossShared(now)
 	isOverflowing, mayReduceForLink := c.link.isOverflowing(now), c.link.detector.hasEvidence()
 	c.directive = Directive{
 		Limit:                limit,
-		VideoReduction:       c.reduction.getReduction(),
+		Reduction:            c.reduction.getReduction(),
 		RefusesCopies:        c.reduction.isInsufficient,
 		NeedsDemand:          limit.IsActive || load.lateShare >= minLateShare || isLossShared || mayReduceForLink,
 		ReducedAt:            c.cpu.reducedAt,

@@ -33,8 +33,7 @@ type Limit struct {
 // Directive is what a Controller tells the rooms.
 type Directive struct {
 	Limit
-	// VideoReduction is the fraction of its bitrate that each camera gives up. It pauses nothing.
-	VideoReduction float64
+	Reduction
 	// RefusesCopies asks publishers to send this node no copies of their audio, which it receives as a standby.
 	RefusesCopies bool
 	// NeedsDemand asks the rooms to measure RoomReport.Demand and RoomReport.Allocation.
@@ -61,11 +60,15 @@ func (l Limit) GetSubscriberBitrate(subscriberID uint64, playingBitrate float64)
 	if !l.IsActive {
 		return math.Inf(1)
 	}
-	const goldenRatioMultiplier = 0x9e3779b97f4a7c15 // It spreads consecutive ids evenly.
-	fraction := float64(subscriberID*goldenRatioMultiplier) / (1 << 64)
-	bitrate := l.Bitrate * (1 + limitSpread*(2*fraction-1))
+	bitrate := l.Bitrate * (1 + limitSpread*(2*spreadID(subscriberID)-1))
 	// The additional bit covers the rounding of a sum in another order.
 	return max(bitrate, min(playingBitrate+1, (1+limitHysteresis)*bitrate))
+}
+
+// spreadID maps consecutive ids evenly to the interval [0, 1).
+func spreadID(id uint64) float64 {
+	const goldenRatioMultiplier, mantissaBits = 0x9e3779b97f4a7c15, 53
+	return float64(id*goldenRatioMultiplier>>(64-mantissaBits)) / (1 << mantissaBits)
 }
 
 // intersect returns the lower limit. One that has fewer than protectedAudioCount streams has no Bitrate.

@@ -39,6 +39,8 @@ type modelNode struct {
 	// followsReduction makes the cameras apply the Directive.VideoReduction, one report later.
 	followsReduction bool
 	videoReduction   float64
+	// followsPacketTime does the same for the microphones and the Directive.LongPacketShare.
+	followsPacketTime bool
 
 	backlog BacklogMeter
 	// The running batch has the packets that arrived from batchFrom until batchUntil. It takes at most maxBatchDuration, unless that is 0.
@@ -189,6 +191,7 @@ func (n *modelNode) reportRooms() {
 	if n.followsReduction {
 		n.videoReduction = n.directive.VideoReduction
 	}
+	followed := n.directive.Reduction
 	n.directive, n.output, n.reportedAt = n.controller.GetDirective(), rate{}, n.now
 	n.backlog.DiscardBefore(n.directive.ReducedAt)
 	reportedCount := max(len(n.transits)-int(modelFeedbackDelay/modelStep), 0)
@@ -205,6 +208,9 @@ func (n *modelNode) reportRooms() {
 		}
 		shares, withheld := n.directive.PaddingShares, report.Demand.computeCost(1)-report.Allocation.computeCost(1)
 		output := computeRate(report.Allocation.Add(Traffic{shares.Audio * withheld, shares.Video * withheld}))
+		if n.followsPacketTime && followed.AsksForLongPackets(uint64(id)) {
+			output.packets -= computeRate(Traffic{Audio: report.Allocation.Audio}).packets * 2 / 3
+		}
 		n.output, report.PacketRate = rate{n.output.packets + output.packets, n.output.bits + output.bits}, output.packets
 		for range int(computeRate(report.Allocation).packets * (time.Duration(reportedCount) * modelStep).Seconds()) {
 			if n.random.Float64() < reported.loss+n.randomLoss+room.ownLoss {

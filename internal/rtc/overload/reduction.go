@@ -14,16 +14,32 @@ const (
 	takeoverDelay = 2 * cameraMeasureTime
 	// minTakeoverShare of the output is more hedged audio than one of many partners causes.
 	minTakeoverShare = 0.25
+	// A node that sends fewer than minLongPacketRate packets a second is not overloaded by their number.
+	minLongPacketRate = 10_000
 )
 
-// videoReductions are the steps by which the cameras' bitrate falls. At the last one, most frames of a small camera fit one
-// packet, so a further step would save few packets.
-var videoReductions = [...]float64{0, 0.25, 0.45, 0.6}
+// Reduction is what the publishers give up before any stream is paused. The zero value reduces nothing.
+type Reduction struct {
+	// VideoReduction is the fraction of its bitrate that each camera gives up.
+	VideoReduction float64
+	// LongPacketShare is the fraction of the rooms whose microphones send a third as many packets, with the same audio.
+	LongPacketShare float64
+}
 
-const lastStep = len(videoReductions) - 1
+// AsksForLongPackets reports whether the room with roomID belongs to the LongPacketShare.
+func (r Reduction) AsksForLongPackets(roomID uint64) bool {
+	return spreadID(roomID) < r.LongPacketShare
+}
 
-// reductionGovernor lowers the bitrate of all cameras by one factor, before any stream is paused. That needs no keyframe and
-// interrupts nothing, so it needs less evidence than a pause. The zero value reduces nothing.
+// reductionSteps end with the cameras, so that those return first. At the last one, most frames of a small camera fit one packet,
+// and a further step would save few. The rooms return to short packets in parts, because all at once would add a half to the output.
+var reductionSteps = [...]Reduction{{0, 0}, {0, 1.0 / 3}, {0, 2.0 / 3}, {0, 1}, {0.25, 1}, {0.45, 1}, {0.6, 1}}
+
+// lastAudioStep is the last one that leaves the cameras alone.
+const lastAudioStep, lastStep = 3, len(reductionSteps) - 1
+
+// reductionGovernor chooses the Reduction. That needs no keyframe and interrupts nothing, so it needs less evidence than a pause.
+// The zero value reduces nothing.
 type reductionGovernor struct {
 	step int
 	// The step last rose at reducedAt and fell at restoredAt. It may fall again at restoresAt.
@@ -32,6 +48,11 @@ type reductionGovernor struct {
 	takeoverAt time.Time
 	// isInsufficient lasts from evidence that the last step has not ended until the step falls.
 	isInsufficient bool
+	// pressedAt is the time of the last evidence.
+	pressedAt time.Time
+	trial     packetTrial
+	// needsLongPackets tells that the output has had minLongPacketRate since the step was 0.
+	needsLongPackets bool
 }
 
 // pressure is the evidence of an overload in one update.
@@ -56,13 +77,19 @@ func predictTakeoverPressure(sentRate, hedgedRate float64) pressure {
 	return noPressure
 }
 
-func (g *reductionGovernor) update(now time.Time, evidence pressure) {
+// update takes the node's output and its provenRate, in packets per second.
+func (g *reductionGovernor) update(now time.Time, evidence pressure, sentRate, provenRate float64) {
 	if evidence == noPressure {
-		if g.step > 0 && !now.Before(g.restoresAt) {
-			g.step, g.restoredAt, g.restoresAt, g.isInsufficient = g.step-1, now, now.Add(restorationInterval), false
-		}
+		g.restoreStep(now, sentRate)
 		return
 	}
+	switch isRecurrence := now.Sub(g.restoredAt) < recurrenceWindow; {
+	case isRecurrence && evidence != takeoverPressure && g.restoredAt.After(g.pressedAt):
+		g.trial.recordFailure(sentRate)
+	case !isRecurrence && g.step == 0:
+		g.trial.start(provenRate)
+	}
+	g.pressedAt, g.needsLongPackets = now, g.needsLongPackets && g.step > 0 || sentRate >= minLongPacketRate
 	g.isInsufficient = g.isInsufficient || evidence != takeoverPressure && g.isExhausted(now)
 	step := g.step
 	switch {
@@ -87,7 +114,22 @@ func (g *reductionGovernor) update(now time.Time, evidence pressure) {
 	}
 }
 
-func (g *reductionGovernor) getReduction() float64 { return videoReductions[g.step] }
+func (g *reductionGovernor) restoreStep(now time.Time, sentRate float64) {
+	if g.step == 0 || now.Before(g.restoresAt) {
+		return
+	}
+	if g.step > lastAudioStep || g.trial.allowsStep(sentRate, min(now.Sub(g.restoredAt), now.Sub(g.pressedAt))) {
+		g.step, g.restoredAt, g.restoresAt, g.isInsufficient = g.step-1, now, now.Add(restorationInterval), false
+	}
+}
+
+func (g *reductionGovernor) getReduction() Reduction {
+	reduction := reductionSteps[g.step]
+	if !g.needsLongPackets {
+		reduction.LongPacketShare = 0
+	}
+	return reduction
+}
 
 // followsTakeover reports whether loss may be that of an anticipated takeover's burst, which passes without shedding.
 func (g *reductionGovernor) followsTakeover(now time.Time) bool {

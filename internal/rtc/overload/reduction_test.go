@@ -65,7 +65,7 @@ func TestHedgedAudioOfALargeTakeoverLowersTheCamerasAtOnce(t *testing.T) {
 
 func TestRepairsOfAReducingNodeStayNearATenth(t *testing.T) {
 	const packetsPerReport, reportCount = 17, 10
-	ration, directive, repairCount := RepairRation{}, Directive{RationsRepairs: true, VideoReduction: 0.6}, 0
+	ration, directive, repairCount := RepairRation{}, Directive{RationsRepairs: true, Reduction: Reduction{VideoReduction: 0.6}}, 0
 	for range reportCount {
 		for ration.AddPackets(&directive, packetsPerReport); ration.AllowsRepair(&directive, false); repairCount++ {
 			ration.RecordRepair()
@@ -143,8 +143,8 @@ func TestPacketsThatWaitedThroughAStallAreNoBacklog(t *testing.T) {
 
 func TestReductionCountsAsInsufficientOnlyOnceInheritedCamerasFollowIt(t *testing.T) {
 	var governor reductionGovernor
-	governor.update(startTime, takeoverPressure)
-	governor.update(startTime.Add(time.Second), heavyPressure)
+	governor.update(startTime, takeoverPressure, 0, 0)
+	governor.update(startTime.Add(time.Second), heavyPressure, 0, 0)
 	require.False(t, governor.isExhausted(startTime.Add(time.Second)))
 	require.True(t, governor.isExhausted(startTime.Add(1500*time.Millisecond)))
 }

@@ -147,6 +147,9 @@ func (c *Client) buildHello(opened *attempt) *protocol.Hello {
 	if c.config.ReportsQuality {
 		hello.Capabilities = append(hello.Capabilities, protocol.CapabilityQuality)
 	}
+	if c.config.ReportsPacketTime {
+		hello.Capabilities = append(hello.Capabilities, protocol.CapabilityPacketTime)
+	}
 	if c.config.ReportsSpeakers {
 		hello.Capabilities = append(hello.Capabilities, protocol.CapabilitySpeakers)
 	}

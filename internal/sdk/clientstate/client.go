@@ -42,6 +42,8 @@ type Config struct {
 	Codecs []protocol.Codec
 	// ReportsSpeakers asks the replicas for the messages that cause SpeakersChanged.
 	ReportsSpeakers bool
+	// ReportsPacketTime asks for those that cause PacketTimeChanged.
+	ReportsPacketTime bool
 	// ReportsQuality does the same for QualityChanged.
 	ReportsQuality bool
 	// Fingerprint is that of the client's DTLS certificate.
@@ -101,8 +103,9 @@ type Client struct {
 	pauses    pauseSet
 
 	// speakers are the last ones that were reported.
-	speakers []string
-	degraded degradedParticipants
+	speakers   []string
+	packetTime packetTimeReporter
+	degraded   degradedParticipants
 	// preferences is nil until the first SetPreferences.
 	preferences     *protocol.Preferences
 	simulcastTracks []simulcastTrack
@@ -146,6 +149,7 @@ func (c *Client) Step(now time.Time, inputs ...Input) []Effect {
 		c.selectActiveLink()
 		c.reportLayerDemand()
 		c.reportSpeakers()
+		c.packetTime.reportChange(c)
 		c.degraded.applyPending(c.activeLink, c.emit)
 		c.advanceSearch()
 		c.dialStandbyIfDue()

@@ -39,6 +39,7 @@ type connection struct {
 	replyDeadline time.Duration
 	preferences   preferenceState
 	speakers      []string
+	packetTime    protocol.PacketTime
 	// pendingQuality is the last such message, until it has been applied.
 	pendingQuality *protocol.Quality
 }
@@ -125,6 +126,8 @@ func (c *Client) handleLinkMessage(l *link, message protocol.ServerMessage) {
 		l.paused = message.Paused
 	case message.Speakers != nil:
 		l.connection.speakers = message.Speakers.Identities
+	case message.PacketTime != nil:
+		l.connection.packetTime = *message.PacketTime
 	case message.Quality != nil:
 		l.connection.pendingQuality = message.Quality
 	case message.Layers != nil:

@@ -2,6 +2,7 @@ package clientstate_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -218,6 +219,8 @@ func describeEffect(effect clientstate.Effect) jsonObject {
 		return jsonObject{"moderator_mute": effect.TrackID, "muted": effect.Muted}
 	case clientstate.SpeakersChanged:
 		return jsonObject{"speakers": "[" + strings.Join(effect.Identities, " ") + "]"}
+	case clientstate.PacketTimeChanged:
+		return jsonObject{"packet_time": fmt.Sprint(effect.Duration.Milliseconds(), " ms")}
 	case clientstate.LayerDemandChanged:
 		return jsonObject{"layer_demand": effect.TrackID, "count": effect.LayerCount}
 	case clientstate.TrackRejected:

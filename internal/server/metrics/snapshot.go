@@ -121,6 +121,7 @@ func (s sink) addMedia(stats forward.Stats) {
 	s.addCounter("rsfu_media_video_pauses_total", "Video streams paused for a congested link or an overloaded node.", stats.VideoPauses)
 	s.addCounter("rsfu_media_audio_pauses_total", "Audio streams paused for a congested link or an overloaded node.", stats.AudioPauses)
 	s.addGauge("rsfu_media_video_reduction_percent", "Share of its bitrate that each camera gives up because this node is overloaded.", int64(math.Round(100*stats.VideoReduction)))
+	s.addGauge("rsfu_media_long_packet_percent", "Share of the rooms whose microphones are asked for long packets because this node is overloaded.", int64(math.Round(100*stats.LongPacketShare)))
 	s.addCounter("rsfu_media_layer_switches_total", "Moves of a subscriber to another simulcast layer.", stats.LayerSwitches)
 	for reason, count := range map[string]uint64{
 		"malformed":       stats.Drops.Malformed,

@@ -98,6 +98,7 @@ func (d *roomDriver) runReplica() (err error) {
 		d.deliver(replica.LinkLimit{TransportID: transportID, Bitrate: bitrate})
 	})
 	d.media.SetSpeakerHandler(func(transportIDs []uint64) { d.deliver(replica.Speakers{TransportIDs: transportIDs}) })
+	d.media.SetLongPacketHandler(func(transportIDs []uint64) { d.deliver(replica.LongPackets{TransportIDs: transportIDs}) })
 	d.media.SetLoudnessHandler(func(loudness map[uint64]float64) { d.deliver(replica.Loudness{ByTransportID: loudness}) })
 	d.media.SetQualityHandler(func(ratings map[uint64]quality.Rating) { d.deliver(replica.Quality{Ratings: ratings}) })
 	d.media.SetMeasurementHandler(func(measurements map[uint64]quality.Measurement) {

@@ -27,6 +27,7 @@ import { advanceLinks, dialStandbyIfDue, handleLinkMessage } from "./replica.js"
 import { RequestQueue } from "./requests.js";
 import { createRoster } from "./roster.js";
 import { advanceSearch, failAttempt, recordAnswer } from "./search.js";
+import { reportPacketTime } from "./packet-time.js";
 import { reportSpeakers } from "./speakers.js";
 import { publishState } from "./state.js";
 import { MAX_CLOCK_STEP_MS, MEDIA_SILENCE_TIMEOUT_MS, SEARCH_TICK_INTERVAL_MS, SILENCE_TIMEOUT_MS } from "./timers.js";
@@ -57,6 +58,7 @@ export function createClient(config: ClientConfig, now: number): Client {
     selection: {},
     layerDemand: new Map(),
     speakers: [],
+    packetTimeMs: 0,
   };
 }
 
@@ -77,6 +79,7 @@ export function stepClient(client: Client, now: number, inputs: readonly Input[]
     selectActiveLink(client);
     reportLayerDemand(client);
     reportSpeakers(client);
+    reportPacketTime(client);
     reportQuality(client);
     advanceSearch(client);
     dialStandbyIfDue(client);

@@ -78,6 +78,8 @@ export type MediaEffect =
   // The standby has continued the transport. The last reply and the outstanding offer must be sent again.
   | { type: "moveTransport"; transportId: number; isRepeated: boolean }
   | { type: "closeTransport"; transportId: number }
+  // The microphone should send packets of this duration, or of the browser's own if it is 0.
+  | { type: "setPacketTime"; packetTimeMs: number }
   | { type: "selectTransports"; selection: TransportSelection };
 
 /** `ended` is the last effect. Requests that are not `completed` by then have an unknown outcome. */

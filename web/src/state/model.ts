@@ -34,6 +34,8 @@ export interface ClientConfig {
   codecs?: Codec[];
   /** Asks the replicas for the messages that cause `speakersChanged`. */
   reportsSpeakers?: boolean;
+  /** Asks for those that cause `setPacketTime`. */
+  reportsPacketTime?: boolean;
   /** Does the same for `qualityReceived`. */
   reportsQuality?: boolean;
   /** Returns a number from 0 up to 1, for jitter. */
@@ -90,6 +92,8 @@ export interface Client {
   paused?: Paused;
   layerDemand: Map<string, LayerDemand>;
   speakers: string[];
+  /** The value of the last `setPacketTime`. */
+  packetTimeMs: number;
 }
 
 export interface Link {
@@ -120,6 +124,8 @@ export interface Connection {
   sentPreferences?: { preferences: Preferences; nextSendAt: number };
   /** The identities in the last `speakers` message. */
   speakers?: string[];
+  /** The duration in the last `packet_time` message. */
+  packetTimeMs?: number;
   /** The last `quality` message, until it has been reported. */
   pendingQuality?: Quality;
   /** The connection, which was not the primary one, may use an address that is about to fail. */

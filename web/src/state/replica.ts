@@ -43,6 +43,8 @@ export function handleLinkMessage(client: Client, link: OpenLink, message: Serve
     link.paused = message.paused;
   } else if (message.speakers) {
     link.connection.speakers = message.speakers.identities;
+  } else if (message.packet_time) {
+    link.connection.packetTimeMs = message.packet_time.ms;
   } else if (message.quality) {
     link.connection.pendingQuality = message.quality;
   } else if (message.layers) {

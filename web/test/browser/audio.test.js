@@ -14,17 +14,21 @@ const MIN_SEPARATION_DB = 20;
 
 const fixture = useFixture();
 
+async function publishVoice(participant) {
+  await participant.page.evaluate(async () => {
+    const [{ LocalTrack }, { createVoice }] = [await import("@wovenleaf/rsfu"), await import("/test/support/sounds.js")];
+    globalThis.voice = createVoice();
+    await application.session.publish(new LocalTrack(globalThis.voice.track));
+  });
+}
+
 /** Returns a tutor who publishes a voice, and a student behind `relay` who hears it. */
 async function joinWithVoice(relay) {
   const [tutor, student] = [
     await fixture.joinRoom("tutor", { kinds: [] }),
     await fixture.joinRoom("student", { kinds: [], relay }),
   ];
-  await tutor.page.evaluate(async () => {
-    const [{ LocalTrack }, { createVoice }] = [await import("@wovenleaf/rsfu"), await import("/test/support/sounds.js")];
-    globalThis.voice = createVoice();
-    await application.session.publish(new LocalTrack(globalThis.voice.track));
-  });
+  await publishVoice(tutor);
   await student.waitForPlayback(1);
   return { tutor, student };
 }
@@ -39,6 +43,23 @@ async function measureReception(participant, kind) {
     packetsPerSecond: (end.packetsReceived - start.packetsReceived) / seconds,
     bytesPerPacket: (end.bytesReceived - start.bytesReceived) / (end.packetsReceived - start.packetsReceived),
   };
+}
+
+/** Returns the durations of the last few of the microphone's packets that passed `relay`. */
+function watchPacketTimes(relay) {
+  const OPUS_TICKS_PER_MS = 48;
+  const durations = [];
+  const previousBySsrc = new Map();
+  relay.filterPacket = (sender, packet) => {
+    const header = sender === "node" ? undefined : readRtpHeader(packet);
+    if (!header) return true;
+    const timestamp = packet.readUInt32BE(4);
+    durations.push(((timestamp - (previousBySsrc.get(header.ssrc) ?? timestamp)) >>> 0) / OPUS_TICKS_PER_MS);
+    previousBySsrc.set(header.ssrc, timestamp);
+    if (durations.length > 10) durations.shift();
+    return true;
+  };
+  return durations;
 }
 
 async function waitForStereo(student) {
@@ -105,3 +126,28 @@ if (!IS_FIREFOX) {
     await waitUntil("the listener has sent a NACK", async () => (await student.getInboundStats("audio")).nackCount > 0);
   });
 }
+
+test("a microphone sends the long packets that its node asks for, and short ones afterward", async () => {
+  const relay = await fixture.startRelay();
+  const [tutor, student] = [
+    await fixture.joinRoom("tutor", { kinds: [], relay }),
+    await fixture.joinRoom("student", { kinds: [] }),
+  ];
+  await publishVoice(tutor);
+  await student.waitForPlayback(1);
+  const durations = watchPacketTimes(relay);
+  for (const [packetTime, expectedMs] of [
+    [{ ms: 60 }, 60],
+    [{}, 20],
+  ]) {
+    // The message takes the place of every second heartbeat, on each link.
+    const heartbeatCounts = new Map();
+    relay.inspectMessage = (sender, { epoch, heartbeat }, url) => {
+      if (sender !== "node" || !heartbeat) return undefined;
+      heartbeatCounts.set(url, (heartbeatCounts.get(url) ?? 0) + 1);
+      return heartbeatCounts.get(url) % 2 === 1 ? { epoch, packet_time: packetTime } : undefined;
+    };
+    await waitUntil(`the packets have ${expectedMs} ms`, () => durations.filter((ms) => ms === expectedMs).length >= 8);
+    await student.waitForSound();
+  }
+});

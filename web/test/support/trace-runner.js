@@ -80,6 +80,8 @@ function describeEffect(effect) {
       return { select: { send: effect.selection.sendId, primary: effect.selection.primaryId, copy: effect.selection.copyId } };
     case "layerDemandChanged":
       return { layer_demand: effect.trackId, count: effect.layerCount };
+    case "setPacketTime":
+      return { packet_time: `${effect.packetTimeMs} ms` };
     case "speakersChanged":
       return { speakers: `[${effect.identities.join(" ")}]` };
     case "applied":

@@ -229,6 +229,7 @@ var CAPABILITY_LINKS = "links";
 var CAPABILITY_MESSAGES = "messages";
 var CAPABILITY_MOVING_TRANSPORT = "moving_transport";
 var CAPABILITY_NOMINATION = "nomination";
+var CAPABILITY_PACKET_TIME = "packet_time";
 var CAPABILITY_QUALITY = "quality";
 var CAPABILITY_SPEAKERS = "speakers";
 var DEFAULT_RESUME_WINDOW_MS = 3e4;
@@ -584,6 +585,10 @@ var STEREO_PARAMETER = "stereo=1";
 function configureOpusEncoder(section, isMusic) {
   return appendParameters(section, isMusic ? MUSIC_PARAMETERS : SPEECH_PARAMETERS);
 }
+function setPacketTime(section, packetTimeMs) {
+  return packetTimeMs === 0 ? section : section.replace(/^a=rtpmap:\d+ opus\//m, `a=ptime:${packetTimeMs}\r
+$&`);
+}
 function configureStereoDecoder(section) {
   return /[ ;]stereo=1/.test(section) ? section : appendParameters(section, STEREO_PARAMETER);
 }
@@ -933,6 +938,8 @@ var SECTION_SEPARATOR = "\nm=";
 var Peer = class {
   /** Takes effect with the next remote description. A change overwrites the estimate that the connection has learned. */
   startKbps;
+  /** The audio in each packet of a microphone, or 0 for the browser's default. It takes effect with the next remote description. */
+  packetTimeMs = 0;
   standbyPair = new StandbyPair(!isFirefox());
   #transportId;
   #connection;
@@ -1117,7 +1124,11 @@ var Peer = class {
     const sections = this.standbyPair.rewriteDescription(nodeSdp).split(SECTION_SEPARATOR).map((section) => {
       const mid = readMid(section);
       const uplink = this.#uplinks.find(({ transceiver }) => transceiver.mid === mid);
-      return configureOpusEncoder(uplink?.pauseInactiveLayers(section) ?? section, uplink?.trackKind === "screen_audio");
+      const configured = configureOpusEncoder(
+        uplink?.pauseInactiveLayers(section) ?? section,
+        uplink?.trackKind === "screen_audio"
+      );
+      return uplink?.trackKind === "audio" ? setPacketTime(configured, this.packetTimeMs) : configured;
     });
     const sdp = insertStartBitrate(sections.join(SECTION_SEPARATOR), this.startKbps).replace(
       /^a=msid:\S+ \S+/gm,
@@ -1251,6 +1262,7 @@ var MediaDriver = class {
   #repeater = new FrameRepeater();
   #playoutDelays = new PlayoutDelayCarrier();
   #startKbps = DEFAULT_START_KBPS;
+  #packetTimeMs = 0;
   #nextReceiverPollTime = 0;
   #nextEstimatePollTime = 0;
   #sources = /* @__PURE__ */ new Map();
@@ -1264,6 +1276,10 @@ var MediaDriver = class {
     if (effect.type === "selectTransports") {
       this.#selection = effect.selection;
       return this.#routeMedia();
+    }
+    if (effect.type === "setPacketTime") {
+      this.#packetTimeMs = effect.packetTimeMs;
+      return this.#applyPacketTime();
     }
     try {
       this.#applyTransportEffect(effect);
@@ -1291,6 +1307,7 @@ var MediaDriver = class {
     for (const { id, peer } of this.#transports.values()) {
       peer.maintainStandbyPair(now).catch((error) => this.#failTransport(id, error));
     }
+    this.#applyPacketTime();
     if (now >= this.#nextReceiverPollTime) {
       this.#nextReceiverPollTime = now + RECEIVER_POLL_INTERVAL_MS;
       this.#host.handleReceiversChanged();
@@ -1317,6 +1334,13 @@ var MediaDriver = class {
       peer.startKbps = this.#startKbps;
       this.#reportOutput(id, negotiator.requestOffer());
     }
+  }
+  /** Only a remote description can set the packet time, so the transport to send on offers again. */
+  #applyPacketTime() {
+    const transport = this.#transports.get(this.#selection.sendId);
+    if (!transport || transport.peer.packetTimeMs === this.#packetTimeMs) return;
+    transport.peer.packetTimeMs = this.#packetTimeMs;
+    this.#reportOutput(transport.id, transport.negotiator.requestOffer());
   }
   #applyTransportEffect(effect) {
     if (effect.type === "openTransport") return this.#openTransport(effect.transportId, effect.iceServers);
@@ -2646,6 +2670,7 @@ function buildHello(client, opened) {
       CAPABILITY_LINKS,
       CAPABILITY_MESSAGES,
       ...config.reportsSpeakers ? [CAPABILITY_SPEAKERS] : [],
+      ...config.reportsPacketTime ? [CAPABILITY_PACKET_TIME] : [],
       ...config.reportsQuality ? [CAPABILITY_QUALITY] : [],
       ...config.hedgesAudio ? [CAPABILITY_AUDIO_COPIES] : [],
       ...config.movesTransport ? [CAPABILITY_MOVING_TRANSPORT, CAPABILITY_NOMINATION] : []
@@ -2803,6 +2828,8 @@ function handleLinkMessage(client, link, message) {
     link.paused = message.paused;
   } else if (message.speakers) {
     link.connection.speakers = message.speakers.identities;
+  } else if (message.packet_time) {
+    link.connection.packetTimeMs = message.packet_time.ms;
   } else if (message.quality) {
     link.connection.pendingQuality = message.quality;
   } else if (message.layers) {
@@ -2891,6 +2918,14 @@ var RequestQueue = class {
   }
 };
 
+// src/state/packet-time.ts
+function reportPacketTime(client) {
+  const packetTimeMs = client.activeLink?.connection?.packetTimeMs ?? 0;
+  if (packetTimeMs === client.packetTimeMs) return;
+  client.packetTimeMs = packetTimeMs;
+  client.effects.push({ media: { type: "setPacketTime", packetTimeMs } });
+}
+
 // src/state/speakers.ts
 function reportSpeakers(client) {
   const identities = client.activeLink?.connection?.speakers ?? [];
@@ -2939,7 +2974,8 @@ function createClient(config, now) {
     mediaDeadline: 0,
     selection: {},
     layerDemand: /* @__PURE__ */ new Map(),
-    speakers: []
+    speakers: [],
+    packetTimeMs: 0
   };
 }
 function stepClient(client, now, inputs) {
@@ -2957,6 +2993,7 @@ function stepClient(client, now, inputs) {
     selectActiveLink(client);
     reportLayerDemand(client);
     reportSpeakers(client);
+    reportPacketTime(client);
     reportQuality(client);
     advanceSearch(client);
     dialStandbyIfDue(client);
@@ -4258,6 +4295,7 @@ var Session = class extends Emitter {
         hedgesAudio: standby && hedgedAudio,
         movesTransport: movingTransport && followsNominations(),
         reportsSpeakers: true,
+        reportsPacketTime: true,
         reportsQuality: true,
         codecs: listDecodableCodecs(),
         getRandom: Math.random

@@ -66,12 +66,14 @@ type Packet struct {
 	// Write and IsMuted are for a sent packet. IsMuted tells that it was written although the user had muted the track.
 	Write   WriteResult
 	IsMuted bool
+	// Interval is the time until the next packet, for a sent one whose publisher has followed a protocol.PacketTime.
+	Interval time.Duration
 	// RTP is for a received packet.
 	RTP RTPPosition
 }
 
 // PacketRun stands for the packets First to Last of one track, sent or received in that order.
-// A run also ends at a change of Node, Height, Write or IsMuted, at a jump of the RTP headers, at MaxPacketGap, at maxDelayIncrease, and before the first
+// A run also ends at a change of Node, Height, Write, IsMuted or Interval, at a jump of the RTP headers, at MaxPacketGap, at maxDelayIncrease, and before the first
 // packet that was sent after a phase or after the start or end of a fault.
 type PacketRun struct {
 	First     uint64 `json:"first"`
@@ -79,10 +81,11 @@ type PacketRun struct {
 	FirstSent Time   `json:"first_sent"`
 	LastSent  Time   `json:"last_sent"`
 	// FrameCount is the number of frames that start in the run. It and PayloadBytes are set for sent packets only.
-	FrameCount   uint64      `json:"frames,omitempty"`
-	PayloadBytes uint64      `json:"bytes,omitempty"`
-	Write        WriteResult `json:"write,omitempty"`
-	IsMuted      bool        `json:"muted,omitempty"`
+	FrameCount   uint64        `json:"frames,omitempty"`
+	PayloadBytes uint64        `json:"bytes,omitempty"`
+	Write        WriteResult   `json:"write,omitempty"`
+	IsMuted      bool          `json:"muted,omitempty"`
+	Interval     time.Duration `json:"interval,omitempty"`
 	// KeyframeTimes are the send times of the keyframes that start in the run, for sent packets only.
 	KeyframeTimes []Time `json:"keyframes,omitempty"`
 
@@ -180,7 +183,7 @@ func (s *streamSet) addPacket(client *Client, trackID, node string, packet Packe
 		s.recordRun(client, trackID, stream)
 		*run = PacketRun{
 			First: packet.Number, FirstSent: packet.Sent, FirstArrival: arrival, Node: node, Height: packet.Height,
-			Write: packet.Write, IsMuted: packet.IsMuted, FirstRTP: packet.RTP,
+			Write: packet.Write, IsMuted: packet.IsMuted, Interval: packet.Interval, FirstRTP: packet.RTP,
 		}
 		stream.open = true
 	} else if gap := arrival - run.LastArrival; gap > run.LongestGap {
@@ -217,7 +220,7 @@ func (s *streamSet) close(client *Client) {
 
 func (r *PacketRun) isContinuedBy(packet Packet, node string, arrival Time) bool {
 	return packet.Number == r.Last+1 && node == r.Node && packet.Height == r.Height && packet.Sent >= r.LastSent &&
-		packet.Write == r.Write && packet.IsMuted == r.IsMuted && r.LastRTP.isFollowedBy(packet.RTP) &&
+		packet.Write == r.Write && packet.IsMuted == r.IsMuted && packet.Interval == r.Interval && r.LastRTP.isFollowedBy(packet.RTP) &&
 		packet.Sent-r.LastSent <= MaxPacketGap && arrival-r.LastArrival <= min(MaxPacketGap, packet.Sent-r.LastSent+maxDelayIncrease)
 }
 

@@ -53,6 +53,8 @@ type Participant struct {
 	session atomic.Pointer[client.Session]
 	// isSendingAudio is true while the source of its microphone runs.
 	isSendingAudio atomic.Bool
+	// packetTime is the last time.Duration of client.Config.OnPacketTimeChange.
+	packetTime atomic.Int64
 	// remoteTracksChanged wakes maintainSubscriptions.
 	remoteTracksChanged chan struct{}
 	assemblers          frameAssemblers
@@ -135,6 +137,9 @@ func (p *Participant) prepareJoin() (client.Config, error) {
 		Token: token, ManualSubscribe: !p.subscriptions.isAutomatic, NoStandby: !p.Plan.Group.Standby, Dial: p.link.Dial, TLS: p.environment.TLS,
 		OnEvent: p.handleEvent, OnStateChange: p.handleStateChange, OnPausedChange: p.handlePausedChange, OnPacket: p.handlePacket, Trace: p.newTrace(),
 		VideoPreferences: p.buildPreferences(nil),
+	}
+	if p.Plan.Group.Media.IsAdaptive {
+		config.OnPacketTimeChange = func(packetTime time.Duration) { p.packetTime.Store(int64(packetTime)) }
 	}
 	for _, kind := range p.Plan.Kinds {
 		if p.Plan.Group.PublishAt == nil {

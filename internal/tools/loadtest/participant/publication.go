@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/pion/rtp"
 
@@ -45,9 +46,9 @@ func (p *Participant) addPublication(kind protocol.TrackKind) *publication {
 		TrackID: track.ID(), IsVideo: kind.IsVideo(),
 		Kbps: rate.Kbps, FramesPerSecond: rate.FramesPerSecond, SizeVariation: p.Plan.Group.Media.SizeVariation,
 		Encoder: selectEncoder(p.Plan.Group.Media, kind, rate), LayerCount: rate.LayerCount,
-		GetLimit: p.buildLimitReader(kind, rate),
-		Random:   rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
-		Now:      p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
+		GetLimit: p.buildLimitReader(kind, rate), GetPacketTime: p.buildPacketTimeReader(kind),
+		Random: rand.New(rand.NewPCG(p.trackRandom.Uint64(), p.trackRandom.Uint64())),
+		Now:    p.environment.Recorder.Now, RecordLag: p.Meter.recordPacingLag,
 		Send: func(packet *rtp.Packet, content history.Packet) bool {
 			content.PayloadBytes = len(packet.Payload)
 			layer := synthetic.GetLayer(content)
@@ -80,6 +81,14 @@ func (p *Participant) buildLimitReader(kind protocol.TrackKind, rate scenario.Ra
 		}
 		return session.SendLimit()
 	}
+}
+
+// buildPacketTimeReader returns nil unless the track is a microphone.
+func (p *Participant) buildPacketTimeReader(kind protocol.TrackKind) func() time.Duration {
+	if kind != protocol.KindAudio {
+		return nil
+	}
+	return func() time.Duration { return time.Duration(p.packetTime.Load()) }
 }
 
 func (p *Participant) isInitiallyMuted(kind protocol.TrackKind) bool {

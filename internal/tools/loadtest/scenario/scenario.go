@@ -75,7 +75,7 @@ type Media struct {
 	SizeVariation float64
 	// Encoder is the model for video and screens: "browser", "immediate", or else the ideal one.
 	Encoder string
-	// IsAdaptive makes a camera with one layer follow its session's send limit.
+	// IsAdaptive makes a camera with one layer follow its session's send limit, and a microphone its node's packet time.
 	IsAdaptive bool
 }
 

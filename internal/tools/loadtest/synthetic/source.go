@@ -31,6 +31,8 @@ const (
 var (
 	// opusHeader is the TOC byte of one 20 ms fullband frame (RFC 6716, section 3.1).
 	opusHeader = []byte{0x78}
+	// longOpusHeader is that of one 60 ms wideband frame.
+	longOpusHeader = []byte{0x58}
 	// vp8KeyframeHeader is a payload descriptor with the S bit (RFC 7741, section 4.2), a frame tag
 	// without the P bit, the start code and 640×360 (RFC 6386, section 9.1).
 	vp8KeyframeHeader     = []byte{0x10, 0x10, 0, 0, 0x9d, 0x01, 0x2a, 0x80, 0x02, 0x68, 0x01}
@@ -51,6 +53,8 @@ type Config struct {
 	LayerCount int
 	// GetLimit, unless it is nil, returns the bits per second that the track should not exceed, with packet headers.
 	GetLimit func() float64
+	// GetPacketTime, unless it is nil, returns the audio that each packet should have, or 0 for that of FramesPerSecond.
+	GetPacketTime func() time.Duration
 	// Random is owned by the Source.
 	Random *rand.Rand
 	Now    func() history.Time
@@ -70,8 +74,10 @@ type Source struct {
 	// keyframeRequested wakes Run. It is nil unless the encoder IsImmediate.
 	keyframeRequested chan struct{}
 	nextNumber        uint64
-	packet            rtp.Packet
-	buffer            [maxPayloadBytes]byte
+	// longInterval replaces the interval of the current frame, unless it is 0.
+	longInterval time.Duration
+	packet       rtp.Packet
+	buffer       [maxPayloadBytes]byte
 }
 
 type layer struct {
@@ -138,13 +144,25 @@ func (s *Source) getFrameInterval() time.Duration {
 	return time.Duration(float64(time.Second) / s.config.FramesPerSecond)
 }
 
+// findLongInterval returns the result of Config.GetPacketTime if that is longer than a frame and fits a packet, or else 0.
+func (s *Source) findLongInterval() time.Duration {
+	if s.config.GetPacketTime == nil {
+		return 0
+	}
+	if packetTime := s.config.GetPacketTime(); packetTime > s.getFrameInterval() && s.config.Kbps*1000/8*packetTime.Seconds() <= maxPayloadBytes {
+		return packetTime
+	}
+	return 0
+}
+
 func (s *Source) drawFirstDueTime() history.Time {
 	return s.config.Now() + time.Duration(s.config.Random.Int64N(int64(s.getFrameInterval())))
 }
 
 // sendDueFrame returns when the next frame is due.
 func (s *Source) sendDueFrame(ctx context.Context, due history.Time) history.Time {
-	now, interval := s.config.Now(), s.getFrameInterval()
+	s.longInterval = s.findLongInterval()
+	now, interval := s.config.Now(), cmp.Or(s.longInterval, s.getFrameInterval())
 	s.config.RecordLag(now - due)
 	pacedFor := s.sendFrame(ctx, now)
 	return due + interval + max(now-due-maxCatchUp, pacedFor).Truncate(interval)
@@ -159,7 +177,7 @@ func (s *Source) sendFrame(ctx context.Context, now history.Time) (pacedFor time
 			current.hasStarted = false
 			continue
 		}
-		content := history.Packet{Sent: now, Keyframe: s.config.IsVideo && (current.isKeyframeRequested.Swap(false) || !current.hasStarted)}
+		content := history.Packet{Sent: now, Interval: s.longInterval, Keyframe: s.config.IsVideo && (current.isKeyframeRequested.Swap(false) || !current.hasStarted)}
 		if isSimulcast {
 			content.Number, content.Height = s.nextNumber, minLayerHeight<<layerIndex
 		}
@@ -193,6 +211,9 @@ func CountPackets(frameBytes int) int {
 func (s *Source) drawFrameBytes(isKeyframe bool) int {
 	share := s.computeAllowedShare()
 	mean := share * s.config.Kbps * 1000 / 8 / s.config.FramesPerSecond
+	if s.longInterval > 0 {
+		mean *= s.longInterval.Seconds() * s.config.FramesPerSecond
+	}
 	if isKeyframe {
 		return cmp.Or(int(share*float64(s.config.Encoder.KeyframeBytes)), int(mean*keyframeFactor))
 	}
@@ -221,6 +242,8 @@ func (s *Source) buildPacket(content history.Packet, payloadBytes int) *rtp.Pack
 	header, clockRate := opusHeader, int64(opusClockRate)
 	if s.config.IsVideo {
 		header, clockRate = selectVP8Header(content), vp8ClockRate
+	} else if content.Interval > 0 {
+		header = longOpusHeader
 	}
 	if content.Height != 0 {
 		header = appendLayerHeader(s.buffer[:0], header, content)

@@ -65,6 +65,17 @@ func TestAudioMatchesRateAndVariation(t *testing.T) {
 	})
 }
 
+func TestAudioFollowsThePacketTimeAtTheSameBitrate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		audio := newCapture(Config{Kbps: 32, FramesPerSecond: 50, GetPacketTime: func() time.Duration { return 60 * time.Millisecond }})
+		audio.runFor(6 * time.Second)
+
+		require.Len(t, audio.packets, 100)
+		assert.InDelta(t, 240, len(audio.packets[0].Payload), 1)
+		assert.EqualValues(t, 2880, audio.packets[1].Timestamp-audio.packets[0].Timestamp)
+	})
+}
+
 func TestVideoIsValidVP8WithKeyframesOnlyAtStartAndOnRequest(t *testing.T) {
 	video := newCapture(Config{IsVideo: true, Kbps: 150, FramesPerSecond: 15})
 	for frameIndex := range 6 {
