@@ -149,7 +149,7 @@ func (b *benchmark) checkFiles(context.Context) error {
 		}
 	}
 	var skews []time.Duration
-	var frameCount, expectedFrameCount, complaintCount int
+	var frameCount, expectedFrameCount, warningCount int
 	for _, index := range rand.Perm(len(b.publishers))[:min(len(b.publishers), decodedPublisherCount)] {
 		p := b.publishers[index]
 		sounds, audioError := testmedia.DecodeTrack(p.lessonPath, p.microphone.ID(), time.Time{})
@@ -163,9 +163,9 @@ func (b *benchmark) checkFiles(context.Context) error {
 		}
 		frameCount += len(video.FrameTimes)
 		expectedFrameCount += int(video.Duration.Round(testmedia.VideoInterval)/testmedia.VideoInterval) + 1
-		complaintCount += len(audio.Complaints) + len(video.Complaints)
+		warningCount += len(audio.Warnings) + len(video.Warnings)
 	}
-	_, _ = fmt.Fprintf(b.output, "gaps inside parts: %v; decoded %d of %d frames, with %d complaints of ffmpeg\n", gapCounts, frameCount, expectedFrameCount, complaintCount)
+	_, _ = fmt.Fprintf(b.output, "gaps inside parts: %v; decoded %d of %d frames, with %d warnings of ffmpeg\n", gapCounts, frameCount, expectedFrameCount, warningCount)
 	b.printSummary("between audio and video", skews)
 	return nil
 }

@@ -170,7 +170,7 @@ type Status struct {
 func (a *Agent) Status() Status {
 	return Status{
 		Ready: a.IsReady(), Draining: a.isDraining, Overloaded: a.overloaded, Stalling: a.isStalling(),
-		Rooms: int64(len(a.running) + a.countForwardingRetirees()), Participants: int64(a.load.getParticipantCount()), Load: a.load.getLoad(), Capacity: a.load.getCapacity(),
+		Rooms: int64(len(a.running) + a.countRetiringReplicas()), Participants: int64(a.load.getParticipantCount()), Load: a.load.getLoad(), Capacity: a.load.getCapacity(),
 		DisplacedRooms: a.regions.displacedRoomCount,
 	}
 }

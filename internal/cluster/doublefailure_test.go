@@ -26,7 +26,7 @@ func resumeInStoreStall(t *testing.T, outcome cluster.ProbeOutcome, renewing, su
 	return f
 }
 
-func TestFailedStandbyGetsNoHeadStart(t *testing.T) {
+func TestFailedStandbyGetsNoClaimDelay(t *testing.T) {
 	f := resumeInStoreStall(t, cluster.ProbeSilent, nil, []store.Node{peerA, peerB})
 	f.advanceTime(100 * time.Millisecond)
 	f.requireClaim(store.ClaimSuspected)
@@ -36,7 +36,7 @@ func TestFailedStandbyGetsNoHeadStart(t *testing.T) {
 	f.requireClaim(store.ClaimLapse)
 }
 
-func TestHeadStartHoldsIfEitherNodeRuns(t *testing.T) {
+func TestClaimDelayHoldsIfEitherNodeRuns(t *testing.T) {
 	for _, f := range []*fixture{
 		resumeInStoreStall(t, cluster.ProbeSilent, []store.Node{peerB}, []store.Node{peerA}),
 		resumeInStoreStall(t, cluster.ProbeSilent, []store.Node{peerA}, []store.Node{peerB}),

@@ -70,8 +70,8 @@ func (t *roomTable) listRetiringRooms() (rooms []RoomID) {
 	return rooms
 }
 
-// countForwardingRetirees counts the replicas that this node has handed over, and that packets may still reach.
-func (t *roomTable) countForwardingRetirees() (count int) {
+// countRetiringReplicas counts the replicas that this node has handed over, and that packets may still reach.
+func (t *roomTable) countRetiringReplicas() (count int) {
 	for _, local := range t.pendingReplicas {
 		if local.isRetiring && local.hasForwarded {
 			count++

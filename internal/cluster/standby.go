@@ -114,7 +114,7 @@ func (a *Agent) activateStandbys(incarnation string, reason store.ClaimReason, s
 }
 
 // maySplitRoom reports whether an activation for an owner that still runs would cut off a client with one link, because
-// no claim can follow without the store. activateIfWitnessed applies if the owner's silence lasts.
+// no claim can follow without the store. activateIfSilenceIsConfirmed applies if the owner's silence lasts.
 func (a *Agent) maySplitRoom(local *localReplica) bool {
 	return a.degraded && local.report.HasSingleLinkClient
 }
@@ -141,9 +141,9 @@ func (a *Agent) activateTogether(standbys []*localReplica, reason store.ClaimRea
 	}
 }
 
-// activateIfWitnessed activates the standby of an owner that has not answered probes, if a client or the other
+// activateIfSilenceIsConfirmed activates the standby of an owner that has not answered probes, if a client or the other
 // nodes do not hear it either.
-func (a *Agent) activateIfWitnessed(entry ownerEntry) {
+func (a *Agent) activateIfSilenceIsConfirmed(entry ownerEntry) {
 	local, node := a.replicas[entry.Room], a.directory.nodes[entry.Owner.Incarnation]
 	if local != nil && (local.report.SilentCount > 0 || node != nil && node.isSuspected) {
 		a.activateStandby(local, store.ClaimSuspected)

@@ -21,9 +21,9 @@ const (
 	// unreachableTimeout is how long a client waits for an owner that renews its lease but does not
 	// answer probes. It exceeds ProbeTimeout, so one lost probe moves nothing.
 	unreachableTimeout = 1500 * time.Millisecond
-	// Any other node also leaves a room to its standby for that long, or for unlinkedHeadStart if the session has no standby.
+	// Any other node also leaves a room to its standby for that long, or for unlinkedClaimDelay if the session has no standby.
 	// A standby that is later than that would be suspected itself.
-	unlinkedHeadStart = 300 * time.Millisecond
+	unlinkedClaimDelay = 300 * time.Millisecond
 	// unreachableMoveInterval keeps clients with opposite views from moving a room back and forth. A move restarts
 	// the resume window, whose default must also cover a repeated Hello, unreachableTimeout and a lagging watch.
 	unreachableMoveInterval = 20 * time.Second
@@ -48,7 +48,7 @@ type takeovers struct {
 type takeoverHost interface {
 	activateStandby(local *localReplica, reason store.ClaimReason)
 	activateStandbys(incarnation string, reason store.ClaimReason, silence time.Duration)
-	activateIfWitnessed(entry ownerEntry)
+	activateIfSilenceIsConfirmed(entry ownerEntry)
 	maySplitRoom(local *localReplica) bool
 	recordLateness(lateness NodeLate)
 }
@@ -163,7 +163,7 @@ func (t *takeovers) decideTakeover(entry ownerEntry, waiting waitingClient) *sto
 	case silence < unreachableTimeout+suspect.distanceDelay:
 	case t.degraded:
 		// A node whose own renewals fail is more likely than the owner to be the one that is cut off.
-		t.host.activateIfWitnessed(entry)
+		t.host.activateIfSilenceIsConfirmed(entry)
 	case !t.wouldReverseMove(entry) && !t.mayLoseProbes(suspect):
 		takeover := t.load.describeTakeover(entry.Room)
 		takeover.IsLastResort = silence >= maxIsolationDuration && !t.isOverloadCommon()
@@ -174,15 +174,15 @@ func (t *takeovers) decideTakeover(entry ownerEntry, waiting waitingClient) *sto
 	return nil
 }
 
-// defersToStandby reports whether another running node may be the standby of the room in entry, and has not had its head start
+// defersToStandby reports whether another running node may be the standby of the room in entry, and its claim delay has not ended
 // since owner last answered. The store clock stops while this node lacks the store, so a standby also gets it when the store returns.
 func (t *takeovers) defersToStandby(entry ownerEntry, owner *suspect, waiting waitingClient) bool {
 	// A join names no standby. An owner without the store keeps answering, so maxLeaseAge ends the wait too.
-	headStart, maxLeaseAge := unreachableTimeout, lease.OrphanTimeout
+	claimDelay, maxLeaseAge := unreachableTimeout, lease.OrphanTimeout
 	if !waiting.isJoin && (waiting.standbyURL == "" || waiting.standbyURL == t.self.URL) {
-		headStart, maxLeaseAge = unlinkedHeadStart, lease.OutageTimeout
+		claimDelay, maxLeaseAge = unlinkedClaimDelay, lease.OutageTimeout
 	}
-	hasEnded := t.leases.ReadStoreClock(t.now)-owner.aliveStoreTime >= headStart || t.leases.FindLapse(entry.Owner.Incarnation, maxLeaseAge) != nil
+	hasEnded := t.leases.ReadStoreClock(t.now)-owner.aliveStoreTime >= claimDelay || t.leases.FindLapse(entry.Owner.Incarnation, maxLeaseAge) != nil
 	if hasEnded || t.isStandby(entry.Room) || t.hasStandbyFailed(waiting.standbyURL) {
 		return false
 	}

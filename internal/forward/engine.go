@@ -36,11 +36,11 @@ type Engine struct {
 	permit           permit
 	relay            relayPort
 	// lastReadAt is the result of GetLastReadTime, as a time.Duration from startedAt.
-	startedAt    time.Time
-	lastReadAt   atomic.Int64
-	mirrorCounts mirrorCounts
-	mirrorLedger mirrorLedger
-	counters     [counterCount]atomic.Int64
+	startedAt      time.Time
+	lastReadAt     atomic.Int64
+	mirrorCounts   mirrorCounts
+	mirrorRegistry mirrorRegistry
+	counters       [counterCount]atomic.Int64
 
 	// ctx ends in Close, and with it the handshakes and TCP connections.
 	ctx    context.Context

@@ -8,11 +8,11 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 )
 
-// outcomeRetention is how long a mirrorLedger knows a token. An active replica that asks later must claim its room instead.
+// outcomeRetention is how long a mirrorRegistry knows a token. An active replica that asks later must claim its room instead.
 const outcomeRetention = 30 * time.Second
 
-// mirrorLedger is an engine's mirror.Ledger. The zero value is ready to use, and it is safe for concurrent use.
-type mirrorLedger struct {
+// mirrorRegistry is an engine's mirror.Ledger. The zero value is ready to use, and it is safe for concurrent use.
+type mirrorRegistry struct {
 	mutex    sync.Mutex
 	outcomes map[indexgrant.Token]mirror.Outcome
 	// entries is in order of time.
@@ -25,7 +25,7 @@ type ledgerEntry struct {
 }
 
 // RecordOutcome implements mirror.Ledger.
-func (l *mirrorLedger) RecordOutcome(now time.Time, token indexgrant.Token, outcome mirror.Outcome) {
+func (l *mirrorRegistry) RecordOutcome(now time.Time, token indexgrant.Token, outcome mirror.Outcome) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for ; len(l.entries) > 0 && now.Sub(l.entries[0].endedAt) >= outcomeRetention; l.entries = l.entries[1:] {
@@ -38,7 +38,7 @@ func (l *mirrorLedger) RecordOutcome(now time.Time, token indexgrant.Token, outc
 }
 
 // GetOutcome implements mirror.Ledger.
-func (l *mirrorLedger) GetOutcome(token indexgrant.Token) mirror.Outcome {
+func (l *mirrorRegistry) GetOutcome(token indexgrant.Token) mirror.Outcome {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.outcomes[token]

@@ -45,7 +45,7 @@ func (r *Room) receiveMirrorAt(now time.Time, message []byte) (reply []byte, err
 		return r.engine.ReceiveMirror(message), nil
 	}
 	if s.receiver == nil {
-		s.receiver = mirror.NewReceiver(securerand.New(), &r.engine.mirrorLedger)
+		s.receiver = mirror.NewReceiver(securerand.New(), &r.engine.mirrorRegistry)
 	}
 	defer s.announceList()
 	return s.receiver.ReceiveMessage(now, message)
@@ -54,7 +54,7 @@ func (r *Room) receiveMirrorAt(now time.Time, message []byte) (reply []byte, err
 // ReceiveMirror takes a MirrorCall's message for a room that is not open. It can still release that room's grants, and
 // otherwise returns nil.
 func (e *Engine) ReceiveMirror(message []byte) (reply []byte) {
-	return mirror.AnswerRelease(&e.mirrorLedger, message)
+	return mirror.AnswerRelease(&e.mirrorRegistry, message)
 }
 
 func (s *standbyMirror) announceList() {

@@ -35,7 +35,7 @@ func composeLesson(t *testing.T, config compose.Config) (result composition) {
 	video, err := testmedia.DecodeVideo(config.OutputPath, "16:16:152:82")
 	require.NoError(t, err)
 	listSeconds := func(decoded testmedia.Decoded) (seconds []int) {
-		require.Empty(t, decoded.Complaints)
+		require.Empty(t, decoded.Warnings)
 		for _, pulse := range decoded.Pulses {
 			if pulse > time.Second {
 				seconds = append(seconds, int(pulse.Round(time.Second)/time.Second))

@@ -22,7 +22,7 @@ import (
 // listPulseSeconds returns the pulses in whole seconds, and requires that they are on time.
 func listPulseSeconds(t *testing.T, decoded testmedia.Decoded, err error) (seconds []int) {
 	require.NoError(t, err)
-	require.Empty(t, decoded.Complaints)
+	require.Empty(t, decoded.Warnings)
 	require.InDelta(t, 31, decoded.Duration.Seconds(), 0.1)
 	for _, pulse := range decoded.Pulses {
 		require.InDelta(t, pulse.Round(time.Second), pulse, float64(maxSkew))

@@ -354,6 +354,6 @@ func decodeFiles(t *testing.T, directory string, decoded stream) []testmedia.Fil
 func decodeFile(t *testing.T, directory string, decoded stream) testmedia.File {
 	files := decodeFiles(t, directory, decoded)
 	require.Len(t, files, 1)
-	require.Empty(t, files[0].Complaints)
+	require.Empty(t, files[0].Warnings)
 	return files[0]
 }

@@ -175,7 +175,7 @@ func TestChangeOfCodecOrRotationStartsAFile(t *testing.T) {
 	})
 	var descriptions []string
 	for _, file := range decodeFiles(t, directory, before) {
-		require.Empty(t, file.Complaints)
+		require.Empty(t, file.Warnings)
 		descriptions = append(descriptions, fmt.Sprint(file.File, " at ", file.Start, " has ", len(file.FrameTimes), " frames, turned by ", file.Rotation))
 	}
 	require.Equal(t, []string{

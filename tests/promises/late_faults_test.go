@@ -18,7 +18,7 @@ import (
 // lateRequestTimeout bounds the interception of a request, and the wait for the reply to its delivery.
 const lateRequestTimeout = 2 * time.Second
 
-// lateFaults deliver a request after its sender has abandoned it and a later one is confirmed. They excuse nothing.
+// lateFaults deliver a request after its sender has abandoned it and a later one is confirmed. They exempt nothing.
 var lateFaults = faultSet{
 	"late-admin-command": newLateUnban(func(i *injection, unban adminRequest) func() {
 		return func() { i.lateLedger.callAdminAPI(i.active, i.drawAdminNode(i.random), unban, &struct{}{}) }

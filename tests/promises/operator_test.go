@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Each of these moves rooms as an operator does, and moderates a student meanwhile. The history has no record of them, so they excuse nothing.
+// Each of these moves rooms as an operator does, and moderates a student meanwhile. The history has no record of them, so they exempt nothing.
 var operatorFaults = faultSet{
 	"operator-move": func(i *injection) {
 		room, body := drawElement(i.random, i.rooms), ""

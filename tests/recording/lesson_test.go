@@ -129,8 +129,8 @@ func (c *cluster) decodeTrack(directory, trackID string) []testmedia.File {
 	require.NoError(c.t, err)
 	require.Len(c.t, files, 2)
 	// The kill can interrupt a write.
-	require.Empty(c.t, slices.DeleteFunc(files[0].Complaints, func(line string) bool { return strings.Contains(line, "File ended prematurely") }))
-	require.Empty(c.t, files[1].Complaints)
+	require.Empty(c.t, slices.DeleteFunc(files[0].Warnings, func(line string) bool { return strings.Contains(line, "File ended prematurely") }))
+	require.Empty(c.t, files[1].Warnings)
 	return files
 }
 
@@ -143,7 +143,7 @@ func requireComposes(t *testing.T, directory string, lesson archive.Lesson) {
 	require.NoError(t, err)
 	audio, err := testmedia.DecodeAudio(path)
 	require.NoError(t, err)
-	require.Empty(t, append(video.Complaints, audio.Complaints...))
+	require.Empty(t, append(video.Warnings, audio.Warnings...))
 	require.InDelta(t, lesson.GetEnd().Sub(lesson[0].Entries[0].Time), video.Duration, float64(time.Second))
 	require.InDelta(t, video.Duration, audio.Duration, float64(200*time.Millisecond))
 	require.NotEmpty(t, audio.Pulses)

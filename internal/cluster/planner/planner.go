@@ -245,16 +245,16 @@ type plan struct {
 
 func (p *Planner) startPlan(now time.Duration, snapshot Snapshot) *plan {
 	started := &plan{Snapshot: snapshot, now: now, history: &p.peers, budget: p.budget, sourceCount: 1, meanUtilization: computeMeanUtilization(snapshot)}
-	troubledCount := 0
+	impairedCount := 0
 	for _, node := range snapshot.Peers {
 		if node.getUtilization() > started.meanUtilization {
 			started.sourceCount++
 		}
 		if !p.peers.isSettled(now, node) || float64(node.Load) > nearlyFullShare*float64(node.Capacity) {
-			troubledCount++
+			impairedCount++
 		}
 	}
-	started.isOverloadCommon = IsCommon(troubledCount, len(snapshot.Peers))
+	started.isOverloadCommon = IsCommon(impairedCount, len(snapshot.Peers))
 	for _, room := range snapshot.Rooms {
 		if room.IsMoving {
 			started.removeLoad(room)

@@ -37,8 +37,8 @@ type Decoded struct {
 	// FrameTimes, BrightTimes and Sizes are those of a video. Sizes, such as "320x180", has an item for each change.
 	FrameTimes, BrightTimes []time.Duration
 	Sizes                   []string
-	// Complaints are ffmpeg's warnings and errors.
-	Complaints []string
+	// Warnings are ffmpeg's warnings and errors.
+	Warnings []string
 }
 
 func decodeFile(path string, arguments ...string) (output, log []byte, _ error) {
@@ -56,7 +56,7 @@ func decodeFile(path string, arguments ...string) (output, log []byte, _ error) 
 func DecodeAudio(path string) (Decoded, error) {
 	output, log, err := decodeFile(path, "-vn", "-ac", "1", "-ar", strconv.Itoa(decodedSampleRate), "-f", "s16le", "-")
 	const sampleDuration = time.Second / decodedSampleRate
-	decoded := Decoded{Duration: time.Duration(len(output)/2) * sampleDuration, Complaints: complaintPattern.FindAllString(string(log), -1)}
+	decoded := Decoded{Duration: time.Duration(len(output)/2) * sampleDuration, Warnings: complaintPattern.FindAllString(string(log), -1)}
 	start, lastLoud := -Period, -Period
 	for index := 0; index < len(output)/2; index++ {
 		now := time.Duration(index) * sampleDuration
@@ -92,7 +92,7 @@ func DecodeVideo(path, area string) (decoded Decoded, _ error) {
 		} else if match := sizePattern.FindStringSubmatch(line); match != nil {
 			decoded.Sizes = slices.Compact(append(decoded.Sizes, match[1]))
 		} else if complaintPattern.MatchString(line) {
-			decoded.Complaints = append(decoded.Complaints, line)
+			decoded.Warnings = append(decoded.Warnings, line)
 		}
 	}
 	return decoded, err

@@ -138,10 +138,10 @@ func (w *writer) isHeldForHandover(state room.State, queued command) bool {
 // epoch makes the publishers return, so two replicas cannot alternate.
 func (w *writer) reverseActivationIfDue() {
 	isReported := slices.ContainsFunc(w.replica.sessions, w.sendsToStandby)
-	if !isReported || !w.status.Degraded || !w.canReuniteClients() {
-		w.unsplitAt = w.replica.uptime
-	} else if w.replica.uptime-w.unsplitAt >= splitTimeout {
-		w.unsplitAt, w.replica.effects.NeedsReclaim = w.replica.uptime, true
+	if !isReported || !w.status.Degraded || !w.canServeAllClients() {
+		w.splitStartedAt = w.replica.uptime
+	} else if w.replica.uptime-w.splitStartedAt >= splitTimeout {
+		w.splitStartedAt, w.replica.effects.NeedsReclaim = w.replica.uptime, true
 	}
 	switch {
 	case !isReported || w.status.Degraded:
@@ -157,8 +157,8 @@ func (w *writer) sendsToStandby(session *session) bool {
 	return w.replica.isResponsive(session) && session.connection.lastPing.Activation.Compare(w.replica.activation) > 0
 }
 
-// canReuniteClients reports whether some client still sends here, and every connected one could.
-func (w *writer) canReuniteClients() bool {
+// canServeAllClients reports whether some client still sends here, and every connected one could.
+func (w *writer) canServeAllClients() bool {
 	hasSender := false
 	for _, session := range w.replica.sessions {
 		if w.replica.isConnectedToOwner(session) && (!w.replica.isResponsive(session) || w.lacksMedia(session)) {

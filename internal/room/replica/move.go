@@ -83,8 +83,8 @@ func (m *mover) recordEvents(previous, next room.State, events []protocol.Event)
 	}
 }
 
-// findObstacle returns why the room's transports cannot move out of epoch, or "".
-func (m *mover) findObstacle(sessions []*session, epoch int64) (reason string) {
+// findRefusalReason returns why the room's transports cannot move out of epoch, or "".
+func (m *mover) findRefusalReason(sessions []*session, epoch int64) (reason string) {
 	for _, session := range sessions {
 		switch link, found := session.transport, m.inheritances.findInheritance(session, epoch); {
 		case link == nil || !link.hasStreams:
@@ -105,12 +105,12 @@ func (m *mover) describeMovability(sessions []*session, epoch int64) (canMove, e
 	if len(m.inheritances) == 0 || !slices.ContainsFunc(sessions, hasLink) {
 		return false, false
 	}
-	reason := m.findObstacle(sessions, epoch)
+	reason := m.findRefusalReason(sessions, epoch)
 	return reason == "", reason == "" || reason == reasonUnconfirmed
 }
 
-// findObstacle returns why the node cannot continue transports, or "".
-func (input Activate) findObstacle() (reason string) {
+// findRefusalReason returns why the node cannot continue transports, or "".
+func (input Activate) findRefusalReason() (reason string) {
 	switch {
 	case input.MayYield:
 		return reasonReversible
@@ -121,14 +121,14 @@ func (input Activate) findObstacle() (reason string) {
 	}
 }
 
-// moveTransports precedes the activation that ends the forwarding of the owner of epoch. It moves none if nodeObstacle is set.
-func (r *Replica) moveTransports(epoch int64, nodeObstacle string) {
+// moveTransports precedes the activation that ends the forwarding of the owner of epoch. It moves none if nodeRefusalReason is set.
+func (r *Replica) moveTransports(epoch int64, nodeRefusalReason string) {
 	m := &r.mover
 	if m.pausedUntil = 0; len(m.inheritances) == 0 {
 		return
 	}
 	defer func() { m.inheritances = nil }()
-	if reason := cmp.Or(nodeObstacle, m.findObstacle(r.sessions, epoch)); reason != "" {
+	if reason := cmp.Or(nodeRefusalReason, m.findRefusalReason(r.sessions, epoch)); reason != "" {
 		r.addTransition(Transition{Kind: TransitionLinksUsed, Reason: reason})
 		return
 	}

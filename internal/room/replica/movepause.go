@@ -26,7 +26,7 @@ func (r *Replica) awaitsConfirmations() bool {
 		}
 	}
 	isSettled := r.uptime < r.mergesOffersAt && r.uptime >= r.mergesOffersAt-ClaimTimeout+settleDelay
-	return isExpected && !r.isActive() && (!isSettled || r.mover.findObstacle(r.sessions, r.position.Epoch) != "")
+	return isExpected && !r.isActive() && (!isSettled || r.mover.findRefusalReason(r.sessions, r.position.Epoch) != "")
 }
 
 // pauseNegotiations keeps the state of the owner's transports until the target of a planned move has continued them.

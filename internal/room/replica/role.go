@@ -142,7 +142,7 @@ func (r *Replica) replaceState(state room.State, position Position) {
 }
 
 func (input Activate) applyTo(r *Replica) {
-	r.moveTransports(input.Activation.Epoch, input.findObstacle())
+	r.moveTransports(input.Activation.Epoch, input.findRefusalReason())
 	r.setActivation(input.Activation)
 	for _, session := range r.sessions {
 		r.sendHeartbeat(session, protocol.Heartbeat{})

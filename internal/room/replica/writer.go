@@ -35,8 +35,8 @@ type writer struct {
 	usualWriteDuration time.Duration
 	// reclaimAt is when the writer reverses the activation that its clients report, or 0.
 	reclaimAt time.Duration
-	// unsplitAt is the last uptime at which the clients were not split between this degraded node and the standby.
-	unsplitAt time.Duration
+	// splitStartedAt is the last uptime at which the clients were not split between this degraded node and the standby.
+	splitStartedAt time.Duration
 	// size is that of the state at sizeSequence.
 	size         Size
 	sizeSequence uint64
@@ -55,7 +55,7 @@ func newWriter(r *Replica, restored *room.Restored, promote Promote) *writer {
 		session.appliedSequence = min(session.appliedSequence, r.state.Sequence)
 	}
 	return &writer{
-		replica: r, startedAt: r.uptime, unsplitAt: r.uptime, busyAt: r.uptime,
+		replica: r, startedAt: r.uptime, splitStartedAt: r.uptime, busyAt: r.uptime,
 		log: newEventLog(restored), outbox: outbox.New(restored, r.config.Random, r.uptime),
 		limiter: newChangeLimiter(r.config.ChangeRate), refusalLimiter: newChangeLimiter(r.config.ChangeRate), awaitsFirstCommit: promote.IsOpened,
 		messenger: newMessenger(r), historyServer: newHistoryServer(r),

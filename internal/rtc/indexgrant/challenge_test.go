@@ -14,38 +14,38 @@ const srtcpWindowSize = 128
 // challengeWindow accepts an index again, which only adds schedules.
 type challengeWindow struct{ highestIndex uint32 }
 
-func (w *challengeWindow) acceptIndex(index uint32) bool {
-	w.highestIndex = max(w.highestIndex, index)
-	return w.highestIndex-index < srtcpWindowSize
+func (sys *challengeWindow) acceptIndex(index uint32) bool {
+	sys.highestIndex = max(sys.highestIndex, index)
+	return sys.highestIndex-index < srtcpWindowSize
 }
 
-func (w *world) sendChallenge(address int) {
-	if challenge, isNeeded := w.replicas[address].holder.BuildChallenge(); isNeeded {
-		w.sendMessage(message{kind: challengeMessage, address: address, challenge: challenge})
+func (sys *system) sendChallenge(address int) {
+	if challenge, isNeeded := sys.replicas[address].holder.BuildChallenge(); isNeeded {
+		sys.sendMessage(message{kind: challengeMessage, address: address, challenge: challenge})
 	}
 }
 
 // receiveChallenge also sends the echo to the grant's other replica, as a relay or a change of the selected pair does.
-func (w *world) receiveChallenge(m message) error {
-	if w.challengeWindows[m.challenge.SSRC] == nil {
-		w.challengeWindows[m.challenge.SSRC] = &challengeWindow{}
+func (sys *system) receiveChallenge(m message) error {
+	if sys.challengeWindows[m.challenge.SSRC] == nil {
+		sys.challengeWindows[m.challenge.SSRC] = &challengeWindow{}
 	}
-	if w.challengeWindows[m.challenge.SSRC].acceptIndex(m.challenge.Index) || w.acceptsEveryBallot {
-		for _, address := range []int{m.address, w.replicas[m.address].grantorAddress, w.replicas[m.address].standbyAddress} {
-			w.sendMessage(message{kind: echoMessage, address: address, challenge: m.challenge})
+	if sys.challengeWindows[m.challenge.SSRC].acceptIndex(m.challenge.Index) || sys.acceptsEveryBallot {
+		for _, address := range []int{m.address, sys.replicas[m.address].grantorAddress, sys.replicas[m.address].standbyAddress} {
+			sys.sendMessage(message{kind: echoMessage, address: address, challenge: m.challenge})
 		}
 	}
-	return w.audit.recordEncryption(datagram{ssrc: m.challenge.SSRC, index: uint64(m.challenge.Index), isRTCP: true})
+	return sys.audit.recordEncryption(datagram{ssrc: m.challenge.SSRC, index: uint64(m.challenge.Index), isRTCP: true})
 }
 
-func (w *world) receiveEcho(m message) {
-	holder := w.replicas[m.address].holder
+func (sys *system) receiveEcho(m message) {
+	holder := sys.replicas[m.address].holder
 	vote, needsProbe := holder.ReceiveEcho(m.challenge)
-	if needsProbe && w.flaw == takesFenceForVote {
+	if needsProbe && sys.defect == takesFenceForVote {
 		vote = holder.GetBallot()
 	}
 	if holder.ReceiveVote(vote); needsProbe {
-		w.sendChallenge(m.address)
+		sys.sendChallenge(m.address)
 	}
 }
 

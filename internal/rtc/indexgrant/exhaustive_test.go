@@ -18,34 +18,34 @@ type bounds struct {
 
 type action struct {
 	name  string
-	apply func(*world) error
+	apply func(*system) error
 	// counter selects the bound that the action spends, or is nil.
 	counter func(*bounds) *int
 }
 
-// search visits every state that a world of one stream can reach within its bounds.
+// search visits every state that a system of one stream can reach within its bounds.
 type search struct {
 	seed    maphash.Seed
 	visited map[uint64]bool
 }
 
-func (s *search) visitWorld(w *world, remaining bounds) error {
-	key := hashWorld(s.seed, w, remaining)
+func (s *search) visitSystem(sys *system, remaining bounds) error {
+	key := hashSystem(s.seed, sys, remaining)
 	if s.visited[key] {
 		return nil
 	}
 	s.visited[key] = true
-	for _, a := range listActions(w) {
+	for _, a := range listActions(sys) {
 		next := remaining
 		if a.counter != nil {
 			if *a.counter(&next)--; *a.counter(&next) < 0 {
 				continue
 			}
 		}
-		successor := w.clone()
+		successor := sys.clone()
 		err := a.apply(successor)
-		if err == nil && (a.counter == nil || hashWorld(s.seed, successor, remaining) != key) {
-			err = s.visitWorld(successor, next)
+		if err == nil && (a.counter == nil || hashSystem(s.seed, successor, remaining) != key) {
+			err = s.visitSystem(successor, next)
 		}
 		if err != nil {
 			return fmt.Errorf("%s\n%w", a.name, err)
@@ -54,56 +54,56 @@ func (s *search) visitWorld(w *world, remaining bounds) error {
 	return nil
 }
 
-func listActions(w *world) (actions []action) {
-	for i, m := range w.messages {
-		actions = append(actions, action{fmt.Sprint("deliver message ", i), func(w *world) error { return w.deliverMessage(m) }, nil})
+func listActions(sys *system) (actions []action) {
+	for i, m := range sys.messages {
+		actions = append(actions, action{fmt.Sprint("deliver message ", i), func(sys *system) error { return sys.deliverMessage(m) }, nil})
 	}
-	for address, r := range w.replicas {
-		add := func(name string, counter func(*bounds) *int, apply func(*world)) {
-			actions = append(actions, action{fmt.Sprint(address, name), func(w *world) error { apply(w); return nil }, counter})
+	for address, r := range sys.replicas {
+		add := func(name string, counter func(*bounds) *int, apply func(*system)) {
+			actions = append(actions, action{fmt.Sprint(address, name), func(sys *system) error { apply(sys); return nil }, counter})
 		}
 		if r.standby != nil && r.standby.sequence > 0 {
-			add(" restarts", func(b *bounds) *int { return &b.restarts }, func(w *world) { w.startStandby(address, r.grantorAddress) })
-			add(" releases", func(b *bounds) *int { return &b.releases }, func(w *world) { w.releaseStandby(address) })
+			add(" restarts", func(b *bounds) *int { return &b.restarts }, func(sys *system) { sys.startStandby(address, r.grantorAddress) })
+			add(" releases", func(b *bounds) *int { return &b.releases }, func(sys *system) { sys.releaseStandby(address) })
 		}
 		if r.holder == nil {
-			actions = append(actions, action{fmt.Sprint(address, " activates"), func(w *world) error { return w.activateStandby(address) }, nil})
+			actions = append(actions, action{fmt.Sprint(address, " activates"), func(sys *system) error { return sys.activateStandby(address) }, nil})
 			continue
 		}
-		add(" opens a grant", func(b *bounds) *int { return &b.grants }, func(w *world) { w.openGrant(address, len(w.replicas)) })
-		add(" claims", func(b *bounds) *int { return &b.claims }, func(w *world) { w.claimRoom(address) })
-		add(" restores the store", func(b *bounds) *int { return &b.restores }, func(w *world) { w.restoreStore(address) })
+		add(" opens a grant", func(b *bounds) *int { return &b.grants }, func(sys *system) { sys.openGrant(address, len(sys.replicas)) })
+		add(" claims", func(b *bounds) *int { return &b.claims }, func(sys *system) { sys.claimRoom(address) })
+		add(" restores the store", func(b *bounds) *int { return &b.restores }, func(sys *system) { sys.restoreStore(address) })
 		if len(r.holder.streams) == 0 {
 			continue
 		}
 		for _, isPinning := range []bool{true, false} {
-			add(fmt.Sprint(" updates with pinning ", isPinning), func(b *bounds) *int { return &b.updates }, func(w *world) {
-				w.replicas[address].holder.streams[0].SetPinning(isPinning)
-				w.sendUpdate(address)
+			add(fmt.Sprint(" updates with pinning ", isPinning), func(b *bounds) *int { return &b.updates }, func(sys *system) {
+				sys.replicas[address].holder.streams[0].SetPinning(isPinning)
+				sys.sendUpdate(address)
 			})
 		}
 		if stream := r.holder.streams[0]; stream.reservations != nil {
-			add(" is sent a report", func(b *bounds) *int { return &b.reports }, func(w *world) { w.sendReport(address, stream.ssrc) })
+			add(" is sent a report", func(b *bounds) *int { return &b.reports }, func(sys *system) { sys.sendReport(address, stream.ssrc) })
 		}
-		actions = appendPacketActions(actions, w, address)
+		actions = appendPacketActions(actions, sys, address)
 	}
 	return actions
 }
 
 // appendPacketActions covers the lowest usable number, the receiver's highest, the next one, and the last of the range or of 4 units.
-func appendPacketActions(actions []action, w *world, address int) []action {
-	stream := w.replicas[address].holder.streams[0]
-	farNumber := stream.nextNumber + 4*w.unit
+func appendPacketActions(actions []action, sys *system, address int) []action {
+	stream := sys.replicas[address].holder.streams[0]
+	farNumber := stream.nextNumber + 4*sys.unit
 	if stream.endNumber != unlimited {
 		farNumber = stream.endNumber - 1
 	}
 	for _, mapping := range []int{stream.runMapping, (stream.runMapping + 1) % 3} {
-		for _, number := range []uint64{0, w.audit.receivers[stream.ssrc].highestNumber, stream.nextNumber, farNumber} {
+		for _, number := range []uint64{0, sys.audit.receivers[stream.ssrc].highestNumber, stream.nextNumber, farNumber} {
 			for _, isDelayed := range []bool{false, true} {
 				actions = append(actions, action{
 					fmt.Sprintf("%d sends from number %d with mapping %d, delayed %t", address, number, mapping, isDelayed),
-					func(w *world) error {
-						_, err := w.sendPacket(address, w.replicas[address].holder.streams[0], number, mapping, func() bool { return isDelayed })
+					func(sys *system) error {
+						_, err := sys.sendPacket(address, sys.replicas[address].holder.streams[0], number, mapping, func() bool { return isDelayed })
 						return err
 					},
 					func(b *bounds) *int { return &b.packets },
@@ -114,17 +114,17 @@ func appendPacketActions(actions []action, w *world, address int) []action {
 	return actions
 }
 
-// hashWorld adds the hashes of the parts, so that the order of messages and of map entries has no effect.
-func hashWorld(seed maphash.Seed, w *world, remaining bounds) uint64 {
-	sum := hashPair(seed, w.epoch, remaining) + hashPair(seed, 8, w.lastBallot) + hashMap(seed, 0, w.highestOffsets) + hashMap(seed, 1, w.audit.encrypted) +
-		hashMap(seed, 2, w.audit.accepted) + hashMap(seed, 3, w.audit.contents) + hashMap(seed, 4, w.audit.receivers)
-	for _, m := range w.messages {
+// hashSystem adds the hashes of the parts, so that the order of messages and of map entries has no effect.
+func hashSystem(seed maphash.Seed, sys *system, remaining bounds) uint64 {
+	sum := hashPair(seed, sys.epoch, remaining) + hashPair(seed, 8, sys.lastBallot) + hashMap(seed, 0, sys.highestOffsets) + hashMap(seed, 1, sys.audit.encrypted) +
+		hashMap(seed, 2, sys.audit.accepted) + hashMap(seed, 3, sys.audit.contents) + hashMap(seed, 4, sys.audit.receivers)
+	for _, m := range sys.messages {
 		sum += maphash.Comparable(seed, m.withoutUpdate())
 		if m.update != nil && len(m.update.Checkpoints) > 0 {
 			sum += hashPair(seed, m.acknowledgement, m.update.Checkpoints[0])
 		}
 	}
-	for _, r := range w.replicas {
+	for _, r := range sys.replicas {
 		part := hashPair(seed, [...]int{r.grantorAddress, r.standbyAddress}, r.epoch) + hashMap(seed, 5, r.deliveredNumbers)
 		if s := r.standby; s != nil {
 			part += hashPair(seed, Acknowledgement{s.grant, s.sequence}, s.hasEnded) + hashMap(seed, 6, s.checkpoints)
@@ -163,18 +163,18 @@ func hashMap[K, V comparable](seed maphash.Seed, tag int, entries map[K]V) (sum 
 	return hashPair(seed, tag, sum)
 }
 
-// newGrantedWorld has 32 sequence numbers, and a pinned stream that has passed a rollover and is granted to replica 1.
-func newGrantedWorld(t *testing.T, f flaw) *world {
-	w := newWorld(1, 2, f)
-	stream, err := w.replicas[0].holder.OpenStream()
+// newGrantedSystem has 32 sequence numbers, and a pinned stream that has passed a rollover and is granted to replica 1.
+func newGrantedSystem(t *testing.T, f defect) *system {
+	sys := newSystem(1, 2, f)
+	stream, err := sys.replicas[0].holder.OpenStream()
 	require.NoError(t, err)
 	for number := uint64(0); number < 40; number += 13 {
-		_, err := w.sendPacket(0, stream, number, 1, func() bool { return false })
+		_, err := sys.sendPacket(0, stream, number, 1, func() bool { return false })
 		require.NoError(t, err)
 	}
-	require.NoError(t, w.sendRTCP(0))
-	w.openGrant(0, 1)
-	return w
+	require.NoError(t, sys.sendRTCP(0))
+	sys.openGrant(0, 1)
+	return sys
 }
 
 func TestEveryScheduleWithinBoundsPassesTheAudit(t *testing.T) {
@@ -202,7 +202,7 @@ func TestEveryScheduleWithinBoundsPassesTheAudit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := search{seed: maphash.MakeSeed(), visited: map[uint64]bool{}}
-			require.NoError(t, s.visitWorld(newGrantedWorld(t, noFlaw), b))
+			require.NoError(t, s.visitSystem(newGrantedSystem(t, noDefect), b))
 			t.Logf("%d states", len(s.visited))
 		})
 	}
@@ -210,13 +210,13 @@ func TestEveryScheduleWithinBoundsPassesTheAudit(t *testing.T) {
 
 func TestExhaustiveSearchDetectsBrokenDesigns(t *testing.T) {
 	t.Parallel()
-	for f, b := range map[flaw]bounds{
+	for f, b := range map[defect]bounds{
 		identifiesStandbyByNode:        {packets: 2, restarts: 1},
 		changesMappingAfterDelay:       {packets: 2, updates: 1},
 		reversesTakeoverWithoutAdvance: {packets: 2, claims: 1},
 		grantsUnconfirmedStreams:       {packets: 1, claims: 1, grants: 1},
 	} {
 		s := search{seed: maphash.MakeSeed(), visited: map[uint64]bool{}}
-		require.Error(t, s.visitWorld(newGrantedWorld(t, f), b), f)
+		require.Error(t, s.visitSystem(newGrantedSystem(t, f), b), f)
 	}
 }

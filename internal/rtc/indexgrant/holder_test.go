@@ -11,7 +11,7 @@ const audioMapping = 1
 
 // call is one pinned stream on the wire's layout, whose receiver loses nothing.
 type call struct {
-	*world
+	*system
 	t      *testing.T
 	ssrc   uint32
 	number uint64
@@ -19,7 +19,7 @@ type call struct {
 
 func newCall(t *testing.T) *call {
 	t.Parallel()
-	c := &call{world: newWorld(wireLayout.slide, libsrtpWindowSize, noFlaw), t: t}
+	c := &call{system: newSystem(wireLayout.slide, libsrtpWindowSize, noDefect), t: t}
 	stream, err := c.replicas[0].holder.OpenStream()
 	require.NoError(t, err)
 	c.ssrc = stream.SSRC()

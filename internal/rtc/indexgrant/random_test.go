@@ -20,9 +20,9 @@ const (
 
 var seedCount = flag.Uint64("seeds", defaultSeedCount, "the number of random runs")
 
-// randomRun chooses a world's actions. A paused node takes no action and gets no message.
+// randomRun chooses a system's actions. A paused node takes no action and gets no message.
 type randomRun struct {
-	*world
+	*system
 	random   *rand.Rand
 	isPaused [nodeCount]bool
 	// isPartitioned withholds all updates, while the client and the store still reach every node.
@@ -43,10 +43,10 @@ type coverage struct {
 	highestSerial                                                              uint32
 }
 
-func runRandomWorld(seed uint64, f flaw, auditsOnlyNonces bool) (coverage, error) {
+func runRandomSystem(seed uint64, f defect, auditsOnlyNonces bool) (coverage, error) {
 	units, windowSizes := []uint64{1, 2, 2048, 2048}, []uint64{2, 1, libsrtpWindowSize, pionWindowSize}
-	r := randomRun{world: newWorld(units[seed%4], windowSizes[seed%4], f), random: rand.New(rand.NewPCG(seed, 1))}
-	r.liesInReports = f == noFlaw && seed%5 == 0
+	r := randomRun{system: newSystem(units[seed%4], windowSizes[seed%4], f), random: rand.New(rand.NewPCG(seed, 1))}
+	r.liesInReports = f == noDefect && seed%5 == 0
 	r.audit.ignoresContents, r.activationPercent = auditsOnlyNonces || r.liesInReports, []int{1, 3, 10}[seed%3]
 	r.acceptsEveryBallot, r.restoresStore = r.liesInReports, !r.liesInReports && seed%7 < 3
 	if seed%11 < 5 {
@@ -246,7 +246,7 @@ func TestRandomSchedulesPassTheAudit(t *testing.T) {
 	t.Parallel()
 	var total coverage
 	for seed := range *seedCount {
-		run, err := runRandomWorld(seed, noFlaw, false)
+		run, err := runRandomSystem(seed, noDefect, false)
 		require.NoError(t, err, "seed %d", seed)
 		total = coverage{
 			total.takeoverCount + run.takeoverCount, total.reclaimCount + run.reclaimCount, total.refusalCount + run.refusalCount,

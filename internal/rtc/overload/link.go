@@ -10,10 +10,10 @@ const (
 	// A subscriber's feedback can show the node's link reductionLead earlier than the node reduces its output.
 	reductionLead = 2 * time.Second
 	// A bottleneck delivers as much as before if it is offered less. Loss is therefore the subscribers' own if it stays above
-	// persistentLossRatio of its value through maxFutileCount reductions, while the delivery falls below reducedDeliveryRatio.
+	// persistentLossRatio of its value through maxIneffectiveCount reductions, while the delivery falls below reducedDeliveryRatio.
 	// It is then tolerated for toleranceTime. That does not apply to loss that began with a rise of the output.
 	persistentLossRatio  = 0.7
-	maxFutileCount       = 2
+	maxIneffectiveCount  = 2
 	reducedDeliveryRatio = 0.85
 	toleranceTime        = 20 * time.Second
 	// From minPacketLimitedRate on, or if a reduction of the bitrate was not enough, the packet rate is reduced too. No smaller
@@ -43,10 +43,10 @@ type linkGovernor struct {
 	// The limit has lasted from startedAt until limitedAt. followsRise tells that a rise of the output has caused it.
 	startedAt, reducedAt, limitedAt time.Time
 	followsRise                     bool
-	// futileCount reductions have not lowered the loss from reducedLoss.
-	reducedLoss float64
-	futileCount int
-	probe       linkProbe
+	// ineffectiveCount reductions have not lowered the loss from reducedLoss.
+	reducedLoss      float64
+	ineffectiveCount int
+	probe            linkProbe
 }
 
 // update takes the directive under which the rooms have reported their demands and allocation. It starts a limit only once reduction is
@@ -75,7 +75,7 @@ func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, a
 	if isDisproved := g.probe.successCount > 0; isDisproved || !g.isConfirmed() || now.Sub(g.limitedAt) >= capacityLifetime {
 		g.capacity = rate{}
 	}
-	g.probe, g.futileCount, g.followsRise = linkProbe{}, 0, false
+	g.probe, g.ineffectiveCount, g.followsRise = linkProbe{}, 0, false
 }
 
 // isConfirmed describes the current limit, or else the last one.
@@ -102,7 +102,7 @@ func (g *linkGovernor) getPressure(now time.Time) pressure {
 }
 
 func (g *linkGovernor) isLossShared(now time.Time) bool {
-	awaitsEffect := g.futileCount > 0 && now.Sub(g.reducedAt) < settleTime+maxLossWindow
+	awaitsEffect := g.ineffectiveCount > 0 && now.Sub(g.reducedAt) < settleTime+maxLossWindow
 	return g.isSettling(now) || awaitsEffect || g.detector.isSuspicious(now) || g.probe.isInEffect(now)
 }
 
@@ -121,10 +121,10 @@ func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback, reduction
 		return 0
 	}
 	isSurge := g.detector.isSurge(shared.loss) && !reduction.followsTakeover(now)
-	requiredCount := g.detector.getRequiredWindowCount(g.futileCount > 0 || isSurge)
+	requiredCount := g.detector.getRequiredWindowCount(g.ineffectiveCount > 0 || isSurge)
 	mayShed := g.limit.IsActive || isSurge || reduction.isExhausted(now)
 	if excess = g.detector.addWindow(now, shared, isExcessive, requiredCount, mayShed); excess == 0 && !isExcessive {
-		g.futileCount = 0
+		g.ineffectiveCount = 0
 	}
 	return excess
 }
@@ -134,24 +134,24 @@ func (g *linkGovernor) handleCongestion(now time.Time, loss float64, rooms deman
 	if !g.limit.IsActive {
 		g.startedAt, g.limitedAt = now, now
 	}
-	if g.futileCount == 0 && g.detector.hasOutputRisen() {
+	if g.ineffectiveCount == 0 && g.detector.hasOutputRisen() {
 		// The burst of a takeover also delays and overflows the subscribers' hosts, so less arrives than the link can carry.
 		delivered, g.followsRise = delivered.raiseTo(g.detector.proven.getRate().scale(1/linkUsage)), true
 	}
 	switch {
-	case g.futileCount == 0 || loss < persistentLossRatio*g.reducedLoss:
-		g.capacity, g.reducedLoss, g.futileCount = delivered, loss, 0
-	case g.futileCount >= maxFutileCount && !g.followsRise &&
+	case g.ineffectiveCount == 0 || loss < persistentLossRatio*g.reducedLoss:
+		g.capacity, g.reducedLoss, g.ineffectiveCount = delivered, loss, 0
+	case g.ineffectiveCount >= maxIneffectiveCount && !g.followsRise &&
 		delivered.packets < reducedDeliveryRatio*g.capacity.packets && delivered.bits < reducedDeliveryRatio*g.capacity.bits:
 		g.bits.budget, g.packets.budget, g.capacity = budget{}, budget{}, rate{}
 		g.detector.tolerateLoss(now.Add(toleranceTime), g.reducedLoss)
 		return
 	}
 	isWithoutVideo := g.limit.IsActive && allocation.Video <= negligibleVideoRatio*allocation.Audio
-	if g.futileCount++; g.limit.IsActive && g.limit.AudioCount <= minAudioCount {
+	if g.ineffectiveCount++; g.limit.IsActive && g.limit.AudioCount <= minAudioCount {
 		return // Nothing is left to shed.
 	}
-	if delivered.packets >= minPacketLimitedRate || g.packets.limit.IsActive || g.futileCount > 1 {
+	if delivered.packets >= minPacketLimitedRate || g.packets.limit.IsActive || g.ineffectiveCount > 1 {
 		factor := linkUsage * delivered.packets / max(computeMean(g.detector.originals[:2]).packets, 1)
 		cost := max(factor, minReductionFactor) * allocation.computeCost(packetAudioWeight)
 		lacksAudio := g.followsRise && cost < minProtectedRatio*rooms.predictProtectedCost(packetAudioWeight)

@@ -10,8 +10,8 @@ const (
 	// transportNumberMargin exceeds the packets that a node sends between a Link and its failure. It is below the statuses
 	// that one feedback message is read for, because the receiver reports the gap.
 	transportNumberMargin = 6000
-	// feedbackClockSetback hides a longer path to the next node. A sender takes a step forward in the arrival times for a queue.
-	feedbackClockSetback = 500 * time.Millisecond
+	// feedbackClockOffset hides a longer path to the next node. A sender takes a step forward in the arrival times for a queue.
+	feedbackClockOffset = 500 * time.Millisecond
 )
 
 // Link is the state of a Session, other than its keys and streams, that another node needs in order to continue it.
@@ -69,7 +69,7 @@ func (s *Session) GetLink(now time.Time) Link {
 func (s *Session) ContinueLink(takenAt time.Time, link Link) {
 	s.RoundTripTime = link.RoundTripTime
 	s.Estimator.ContinueNumbers(link.NextTransportNumber + transportNumberMargin)
-	s.arrivals.ContinueClock(takenAt, link.FeedbackClock-feedbackClockSetback)
+	s.arrivals.ContinueClock(takenAt, link.FeedbackClock-feedbackClockOffset)
 	histories, maxCounts := s.listWindowHistories(), [...]int{maxRTCPSenderCount, maxClosedInboundCount, maxClosedInboundCount}
 	for _, window := range link.Windows {
 		histories[window.Kind].addWindow(window.SSRC, rtpstream.ContinueReplayWindow(window.NextIndex), maxCounts[window.Kind])

@@ -19,7 +19,7 @@ func TestContinuedLinkSetsTheFeedbackClockBackAndRejectsOldIndexes(t *testing.T)
 	next.ContinueLink(takenAt, previous.GetLink(takenAt))
 
 	next.arrivals.RecordArrival(now, 500)
-	require.Equal(t, previous.arrivals.GetClock(now)-feedbackClockSetback, next.arrivals.GetClock(now))
+	require.Equal(t, previous.arrivals.GetClock(now)-feedbackClockOffset, next.arrivals.GetClock(now))
 	for _, history := range next.listWindowHistories() {
 		require.False(t, history.findWindow(7).Accept(69_999))
 		require.True(t, history.findWindow(7).Accept(70_001))

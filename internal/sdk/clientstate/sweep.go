@@ -15,9 +15,9 @@ const (
 	sweepDelay       = 300 * time.Millisecond
 	servedSweepDelay = 3 * time.Second
 	// recoveryDelay replaces sweepDelay if the first dial goes to the room's recovery node. The standby answers a ping in that time.
-	// The next dial follows after recoveryHeadStart, in which a node of another region can answer.
+	// The next dial follows after recoveryDialDelay, in which a node of another region can answer.
 	recoveryDelay     = 100 * time.Millisecond
-	recoveryHeadStart = 600 * time.Millisecond
+	recoveryDialDelay = 600 * time.Millisecond
 	// The time between two dials grows by one part in sweepGrowthDivisor, from minSweepSpacing to twice answeredSweepSpacing,
 	// or to redialInterval in a join.
 	minSweepSpacing    = 100 * time.Millisecond
@@ -89,7 +89,7 @@ func (s *sweep) recordDial(now time.Duration) {
 		s.spacing = minSweepSpacing
 	}
 	if s.isRecoveryNodeNext {
-		s.startedAt, s.spacing = now, recoveryHeadStart
+		s.startedAt, s.spacing = now, recoveryDialDelay
 	}
 	s.dialedAt, s.isDue, s.isRecoveryNodeNext = now, false, false
 }

@@ -30,15 +30,15 @@ func (v view) findLeader() (leader Status, found bool) {
 	return leader, found
 }
 
-// findFounders returns the nonces of a new cluster in which the empty member self may vote. A cluster
+// findInitialNonces returns the nonces of a new cluster in which the empty member self may vote. A cluster
 // is created only if every member says that it is empty, so no other cluster of them can exist.
-func (v view) findFounders() (map[string]string, error) {
+func (v view) findInitialNonces() (map[string]string, error) {
 	for _, peer := range v.peers {
-		if peer.Founders[v.self.Name] == v.self.Nonce {
-			return peer.Founders, nil
+		if peer.InitialNonces[v.self.Name] == v.self.Nonce {
+			return peer.InitialNonces, nil
 		}
 	}
-	founders := map[string]string{v.self.Name: v.self.Nonce}
+	initialNonces := map[string]string{v.self.Name: v.self.Nonce}
 	for _, peer := range v.peers {
 		if peer.Phase != PhaseEmpty {
 			return nil, fmt.Errorf("member %q has data, and joining its cluster needs a leader", peer.Name)
@@ -46,12 +46,12 @@ func (v view) findFounders() (map[string]string, error) {
 		if !maps.Equal(peer.Members, v.self.Members) {
 			return nil, fmt.Errorf("member %q lists the members %v, and this one lists %v", peer.Name, peer.Members, v.self.Members)
 		}
-		founders[peer.Name] = peer.Nonce
+		initialNonces[peer.Name] = peer.Nonce
 	}
-	if len(founders) < len(v.self.Members) {
-		return nil, fmt.Errorf("creating a cluster needs all %d members, and %d answered", len(v.self.Members), len(founders))
+	if len(initialNonces) < len(v.self.Members) {
+		return nil, fmt.Errorf("creating a cluster needs all %d members, and %d answered", len(v.self.Members), len(initialNonces))
 	}
-	return founders, nil
+	return initialNonces, nil
 }
 
 // hasLeaderMajority reports whether a majority that excludes self follows one leader. That leader can verify self.

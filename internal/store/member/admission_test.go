@@ -13,27 +13,27 @@ func newStatus(name string, phase Phase, lastIndex uint64) Status {
 	}
 }
 
-func TestFindFounders(t *testing.T) {
+func TestFindInitialNonces(t *testing.T) {
 	a, b, c := newStatus("a", PhaseEmpty, 0), newStatus("b", PhaseEmpty, 0), newStatus("c", PhaseEmpty, 0)
-	founders, err := view{a, []Status{b, c}, 3}.findFounders()
+	initialNonces, err := view{a, []Status{b, c}, 3}.findInitialNonces()
 	require.NoError(t, err)
-	require.Equal(t, map[string]string{"a": a.Nonce, "b": b.Nonce, "c": c.Nonce}, founders)
+	require.Equal(t, map[string]string{"a": a.Nonce, "b": b.Nonce, "c": c.Nonce}, initialNonces)
 
-	_, err = view{a, []Status{b}, 3}.findFounders()
+	_, err = view{a, []Status{b}, 3}.findInitialNonces()
 	require.ErrorContains(t, err, "needs all 3 members")
 
 	misconfigured := newStatus("c", PhaseEmpty, 0)
 	misconfigured.Members["d"] = "d:1"
-	_, err = view{a, []Status{b, misconfigured}, 3}.findFounders()
+	_, err = view{a, []Status{b, misconfigured}, 3}.findInitialNonces()
 	require.ErrorContains(t, err, `"c" lists the members`)
 
-	c.Phase, c.Founders = PhaseVoter, founders
-	adopted, err := view{a, []Status{c}, 3}.findFounders()
+	c.Phase, c.InitialNonces = PhaseVoter, initialNonces
+	adopted, err := view{a, []Status{c}, 3}.findInitialNonces()
 	require.NoError(t, err)
-	require.Equal(t, founders, adopted)
+	require.Equal(t, initialNonces, adopted)
 
 	a.Nonce = "nonce after a restart"
-	_, err = view{a, []Status{b, c}, 3}.findFounders()
+	_, err = view{a, []Status{b, c}, 3}.findInitialNonces()
 	require.ErrorContains(t, err, `"c" has data`)
 }
 

@@ -35,8 +35,8 @@ type disk struct {
 type manifest struct {
 	Name string `json:"name"`
 	// Members has the last known peer addresses, which differ from the flags after a replacement.
-	Members  map[string]string `json:"members"`
-	Founders map[string]string `json:"founders,omitempty"`
+	Members       map[string]string `json:"members"`
+	InitialNonces map[string]string `json:"founders,omitempty"`
 	// TLS is fixed when the cluster is created, because the Raft log holds the scheme of each peer URL.
 	TLS bool `json:"tls"`
 }

@@ -33,7 +33,7 @@ func (m *member) loadDisk() error {
 				m.config.DataDirectory, state.TLS, m.config.TLSDirectory)
 		}
 		m.saved = *state
-		status.Phase, status.Members, status.Founders = PhaseWaiting, state.Members, state.Founders
+		status.Phase, status.Members, status.InitialNonces = PhaseWaiting, state.Members, state.InitialNonces
 		status.LastEntry, status.Term = state.lastEntry, state.term
 		status.ClusterID, status.Exclusions = state.clusterID, state.exclusions
 	}
@@ -58,10 +58,10 @@ func (m *member) startWhenSafe(ctx context.Context) (*server, error) {
 func (m *member) tryStart(ctx context.Context, v view) (*server, error) {
 	leader, hasLeader := v.findLeader()
 	if v.self.Phase == PhaseEmpty {
-		founders, err := v.findFounders()
+		initialNonces, err := v.findInitialNonces()
 		switch {
 		case err == nil:
-			return m.createCluster(founders)
+			return m.createCluster(initialNonces)
 		case hasLeader:
 			return m.joinAsLearner(ctx, leader)
 		}
@@ -80,9 +80,9 @@ func (m *member) tryStart(ctx context.Context, v view) (*server, error) {
 	return m.restartUnverified(ctx, v)
 }
 
-func (m *member) createCluster(founders map[string]string) (*server, error) {
+func (m *member) createCluster(initialNonces map[string]string) (*server, error) {
 	m.logger.Info("creating the store cluster", "members", m.config.Members)
-	m.updateStatus(func(s *Status) { s.Phase, s.Founders = PhaseVoter, founders })
+	m.updateStatus(func(s *Status) { s.Phase, s.InitialNonces = PhaseVoter, initialNonces })
 	if err := m.disk.erase(); err != nil {
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func (m *member) createCluster(founders map[string]string) (*server, error) {
 	config.NewCluster = true
 	// etcd derives the cluster id and the member ids from the token, so none repeats those of an
 	// earlier cluster at these addresses. fmt prints a map in key order.
-	config.InitialClusterToken = fmt.Sprint(founders)
+	config.InitialClusterToken = fmt.Sprint(initialNonces)
 	return m.startServer(config)
 }
 

@@ -72,10 +72,10 @@ type Status struct {
 	Members map[string]string `json:"members"`
 
 	// Nonce is random, and is replaced before each start of etcd but the first. A member that
-	// finds its Nonce in another's Founders therefore knows that it has never voted in that cluster.
+	// finds its Nonce in another's InitialNonces therefore knows that it has never voted in that cluster.
 	Nonce string `json:"nonce"`
-	// Founders maps member names to the nonces with which the cluster was created.
-	Founders map[string]string `json:"founders,omitempty"`
+	// InitialNonces maps member names to the nonces with which the cluster was created.
+	InitialNonces map[string]string `json:"founders,omitempty"`
 
 	// LastEntry is the end of the log before etcd started. addLastEntries updates it for a running member.
 	LastEntry LogPosition `json:"last_entry"`

@@ -156,7 +156,7 @@ func (m *member) promoteSelf(ctx context.Context, running *server) bool {
 func (m *member) saveManifest() error {
 	status, next := m.getStatus(), m.saved.manifest
 	if next.Name == "" {
-		next = manifest{Name: status.Name, Members: m.config.Members, Founders: status.Founders, TLS: m.config.TLSDirectory != ""}
+		next = manifest{Name: status.Name, Members: m.config.Members, InitialNonces: status.InitialNonces, TLS: m.config.TLSDirectory != ""}
 	}
 	// A member that is being replaced is absent from status.Members, and still counts for a majority.
 	next.Members = maps.Clone(next.Members)

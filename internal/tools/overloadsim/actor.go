@@ -14,7 +14,7 @@ func toDuration(ticks int) time.Duration { return time.Duration(ticks) * tickDur
 // actor is the store, a node or a shard of the clients. Only its own calls change its state, so the actors of one
 // phase of a tick run in parallel, and the result does not depend on the number of goroutines.
 type actor struct {
-	world      *world
+	simulation *simulation
 	actorIndex int
 	random     *rand.Rand
 	counts     counts
@@ -32,15 +32,15 @@ type message struct {
 	run     func()
 }
 
-func (w *world) addActor() *actor {
-	a := &actor{world: w, actorIndex: len(w.actors), random: w.forkRandom(), calls: map[int]*[]func(){}}
-	w.actors = append(w.actors, a)
+func (sim *simulation) addActor() *actor {
+	a := &actor{simulation: sim, actorIndex: len(sim.actors), random: sim.forkRandom(), calls: map[int]*[]func(){}}
+	sim.actors = append(sim.actors, a)
 	return a
 }
 
 // scheduleCall runs a function on this actor, in the next tick at the earliest.
 func (a *actor) scheduleCall(delayTicks int, run func()) {
-	a.addCall(a.world.tick+max(delayTicks, 1), run)
+	a.addCall(a.simulation.tick+max(delayTicks, 1), run)
 }
 
 func (a *actor) addCall(tick int, run func()) {
@@ -58,14 +58,14 @@ func (a *actor) addCall(tick int, run func()) {
 
 // sendMessage runs a function on target, at dueTick or else in the next tick.
 func (a *actor) sendMessage(target *actor, dueTick int, run func()) {
-	outbox := &a.outboxes[a.world.tick%2][target.actorIndex]
+	outbox := &a.outboxes[a.simulation.tick%2][target.actorIndex]
 	*outbox = append(*outbox, message{dueTick, run})
 }
 
 // runDueCalls collects the messages of the previous tick, and runs the calls and messages of this one.
 func (a *actor) runDueCalls() {
-	tick := a.world.tick
-	for _, sender := range a.world.actors {
+	tick := a.simulation.tick
+	for _, sender := range a.simulation.actors {
 		outbox := &sender.outboxes[(tick+1)%2][a.actorIndex]
 		for _, sent := range *outbox {
 			a.addCall(max(sent.dueTick, tick), sent.run)

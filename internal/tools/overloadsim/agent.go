@@ -41,7 +41,7 @@ type pendingStep struct {
 
 func newAgentDriver(n *node) *agentDriver {
 	return &agentDriver{node: n, machine: cluster.New(cluster.Config{
-		Node: n.self, Host: n.self.Name, Zone: fmt.Sprint("zone-", n.zone), Region: n.world.formatRegion(n.region), Capacity: nodeCapacity, ResumeWindow: resumeWindow,
+		Node: n.self, Host: n.self.Name, Zone: fmt.Sprint("zone-", n.zone), Region: n.simulation.formatRegion(n.region), Capacity: nodeCapacity, ResumeWindow: resumeWindow,
 		MediaAddresses: []netip.AddrPort{simenv.GetMediaAddress(n.index)},
 	})}
 }
@@ -72,7 +72,7 @@ func (d *agentDriver) isStuck() bool {
 
 // runTick spends credit on steps, and returns the rest.
 func (d *agentDriver) runTick(credit time.Duration) time.Duration {
-	d.isTickDue = d.isTickDue || d.node.world.isDue(cluster.TickInterval, d.node.index)
+	d.isTickDue = d.isTickDue || d.node.simulation.isDue(cluster.TickInterval, d.node.index)
 	for d.step != nil || d.isTickDue || d.inbox.Len() > 0 {
 		if d.step == nil {
 			d.startStep()
@@ -98,11 +98,11 @@ func (d *agentDriver) runWatchdog() {
 }
 
 func (d *agentDriver) startStep() {
-	n, w := d.node, d.node.world
+	n, sim := d.node, d.node.simulation
 	step := &pendingStep{inputs: d.inbox.Take()}
 	d.step, d.isTickDue = step, false
 	stepWork := countInputWork(step.inputs)
-	cpuTime := w.calibration.measureCPUTime(func() { step.effects = d.machine.Step(w.readClock(), step.inputs...) })
+	cpuTime := sim.calibration.measureCPUTime(func() { step.effects = d.machine.Step(sim.readClock(), step.inputs...) })
 
 	stepWork[agentStep], stepWork[agentEffect] = 1, len(step.effects)
 	for _, effect := range step.effects {
@@ -110,13 +110,13 @@ func (d *agentDriver) startStep() {
 		step.peerByteCounts = append(step.peerByteCounts, byteCount)
 		stepWork[agentPeerByte] += byteCount
 	}
-	if w.chargesWork {
+	if sim.chargesWork {
 		step.remainingCost = stepWork.getCost()
 		// The first list of all rooms is loaded in one step, before the node serves anyone.
 		if n.counts.work.add(&stepWork); d.hasDirectory {
 			n.counts.longestStep = max(n.counts.longestStep, step.remainingCost)
 		}
-		w.calibration.recordStep(&stepWork, cpuTime)
+		sim.calibration.recordStep(&stepWork, cpuTime)
 	}
 	d.hasDirectory = d.hasDirectory || stepWork[agentRecord] > 0
 }

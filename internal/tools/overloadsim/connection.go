@@ -50,7 +50,7 @@ func (conn *connection) sendSYN() {
 	c := conn.client
 	switch s := c.shard; {
 	case conn.isClosedAtClient:
-	case c.getSendTick() > s.world.tick || conn.node == c.blockedNode:
+	case c.getSendTick() > s.simulation.tick || conn.node == c.blockedNode:
 		s.scheduleCall(toTicks(synRetransmissionTimeout), conn.sendSYN)
 	case conn.node.state == nodeCrashed:
 		s.scheduleCall(2*c.getLatencyTicks(conn.node), func() { conn.receiveInput(clientstate.Closed{Generation: conn.generation}) })
@@ -122,7 +122,7 @@ func (conn *connection) acceptConnection() {
 	n := conn.node
 	n.acceptQueueLength--
 	n.chargeWork(clientAccept, 1)
-	conn.handshakeDeadline, n.waitingHandshakes = n.world.tick+toTicks(tlsgate.MaxWait), append(n.waitingHandshakes, conn)
+	conn.handshakeDeadline, n.waitingHandshakes = n.simulation.tick+toTicks(tlsgate.MaxWait), append(n.waitingHandshakes, conn)
 	if len(n.waitingHandshakes) == 1 {
 		n.queueJob(n.runNewestHandshake)
 	}
@@ -130,16 +130,16 @@ func (conn *connection) acceptConnection() {
 
 // runNewestHandshake does what package tlsgate does: only one handshake at a time waits among the other jobs.
 func (n *node) runNewestHandshake() {
-	if n.waitingHandshakes[0].handshakeDeadline-n.world.tick <= toTicks(tlsgate.MaxWait-tlsgate.LateWait) && n.world.tick >= n.nextLatenessTick {
-		n.nextLatenessTick = n.world.tick + toTicks(cluster.TickInterval)
-		n.reachability.RecordLateHandshake(n.world.readClock())
+	if n.waitingHandshakes[0].handshakeDeadline-n.simulation.tick <= toTicks(tlsgate.MaxWait-tlsgate.LateWait) && n.simulation.tick >= n.nextLatenessTick {
+		n.nextLatenessTick = n.simulation.tick + toTicks(cluster.TickInterval)
+		n.reachability.RecordLateHandshake(n.simulation.readClock())
 		n.agent.deliverInput(cluster.LateHandshake{})
 	}
 	for hasRun := false; !hasRun && len(n.waitingHandshakes) > 0; {
 		last := len(n.waitingHandshakes) - 1
 		conn := n.waitingHandshakes[last]
 		n.waitingHandshakes = n.waitingHandshakes[:last]
-		if hasRun = !conn.hasReceivedFIN && n.world.tick < conn.handshakeDeadline; hasRun {
+		if hasRun = !conn.hasReceivedFIN && n.simulation.tick < conn.handshakeDeadline; hasRun {
 			conn.finishHandshake()
 		} else {
 			conn.sendInputToClient(clientstate.Closed{Generation: conn.generation})
@@ -153,7 +153,7 @@ func (n *node) runNewestHandshake() {
 func (conn *connection) finishHandshake() {
 	n := conn.node
 	n.chargeWork(clientHandshake, 1)
-	conn.id, conn.isOpen, conn.acceptedAt = replica.ConnectionID(len(n.connections)), true, n.world.readClock()
+	conn.id, conn.isOpen, conn.acceptedAt = replica.ConnectionID(len(n.connections)), true, n.simulation.readClock()
 	n.connections = append(n.connections, conn)
 	conn.sendInputToClient(clientstate.Opened{Generation: conn.generation})
 }
@@ -177,7 +177,7 @@ func (conn *connection) closeAtServer() {
 
 func (conn *connection) receiveMessage(message protocol.ClientMessage) {
 	n := conn.node
-	n.reachability.RecordMessage(n.world.readClock(), conn.client.secretHash, conn.near != nil)
+	n.reachability.RecordMessage(n.simulation.readClock(), conn.client.secretHash, conn.near != nil)
 	switch n.chargeWork(clientMessage, 1); {
 	case !conn.isOpen:
 	case conn.far != nil:

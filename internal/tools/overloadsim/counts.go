@@ -50,8 +50,8 @@ func (c *counts) add(other *counts) {
 }
 
 // takeCounts returns the sum of all actors' counts since the last call.
-func (w *world) takeCounts() (sum counts) {
-	for _, a := range w.actors {
+func (sim *simulation) takeCounts() (sum counts) {
+	for _, a := range sim.actors {
 		sum.add(&a.counts)
 		a.pastCost += a.counts.work.getCost()
 		a.counts = counts{}

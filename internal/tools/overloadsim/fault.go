@@ -40,7 +40,7 @@ type fault struct {
 	// duration is the time until the trigger ends. It is 0 for a fault that happens once.
 	duration time.Duration
 	// inject starts the fault, and returns the nodes that it hits.
-	inject func(w *world, duration time.Duration) []*node
+	inject func(sim *simulation, duration time.Duration) []*node
 	allowance
 }
 
@@ -74,7 +74,7 @@ var (
 var faults = append(clusterFaults, regionFaults...)
 
 var clusterFaults = []fault{
-	{"none", "nothing fails", 0, func(*world, time.Duration) []*node { return nil }, allowance{}},
+	{"none", "nothing fails", 0, func(*simulation, time.Duration) []*node { return nil }, allowance{}},
 	{"store-stall", "the whole store stops", 6 * time.Second, stallStore, allowance{needsVotes: true}},
 	{"store-stall-joins", "the whole store stops, and a twentieth more clients join", 6 * time.Second, stallStoreWithJoins,
 		allowance{needsVotes: true, connectionsPerClient: 0.6, timeWithoutMedia: 100 * time.Millisecond}},
@@ -119,19 +119,19 @@ func findFault(name string) (found fault, exists bool) {
 	return fault{}, false
 }
 
-func (w *world) drawNodes(count int) (nodes []*node) {
-	for _, index := range w.random.Perm(w.nodeCount)[:count] {
-		nodes = append(nodes, w.nodes[index])
+func (sim *simulation) drawNodes(count int) (nodes []*node) {
+	for _, index := range sim.random.Perm(sim.nodeCount)[:count] {
+		nodes = append(nodes, sim.nodes[index])
 	}
 	return nodes
 }
 
-func (w *world) drawDuration(minimum, maximum time.Duration) time.Duration {
-	return minimum + time.Duration(w.random.Int64N(int64(maximum-minimum)))
+func (sim *simulation) drawDuration(minimum, maximum time.Duration) time.Duration {
+	return minimum + time.Duration(sim.random.Int64N(int64(maximum-minimum)))
 }
 
-func (w *world) listClients() (clients []*client) {
-	for _, s := range w.shards {
+func (sim *simulation) listClients() (clients []*client) {
+	for _, s := range sim.shards {
 		clients = append(clients, s.clients...)
 	}
 	return clients
@@ -144,56 +144,56 @@ func stallLinks(nodes []*node, duration time.Duration, lossRate float64) []*node
 	return nodes
 }
 
-func stallStore(w *world, duration time.Duration) []*node {
-	return stallLinks(w.nodes, duration, 0)
+func stallStore(sim *simulation, duration time.Duration) []*node {
+	return stallLinks(sim.nodes, duration, 0)
 }
 
 // stallStoreWithJoins adds a client to some of the rooms, and as many clients in new rooms.
-func stallStoreWithJoins(w *world, duration time.Duration) []*node {
-	for _, s := range w.shards {
+func stallStoreWithJoins(sim *simulation, duration time.Duration) []*node {
+	for _, s := range sim.shards {
 		for _, clients := range s.rooms {
-			if w.random.Float64() >= joinedRoomFraction {
+			if sim.random.Float64() >= joinedRoomFraction {
 				continue
 			}
 			joiners := []*client{s.addClient(clients[0].claims.Room, len(clients), clients[0].latencyTicks, 0, duration)}
-			if w.random.IntN(publisherCount) == 0 {
+			if sim.random.IntN(publisherCount) == 0 {
 				joiners = append(joiners, s.addRoom(publisherCount, 0, duration)...)
 			}
 			for _, c := range joiners {
-				c.firstSampleTick, c.isAffected = w.tick+toTicks(duration), true
+				c.firstSampleTick, c.isAffected = sim.tick+toTicks(duration), true
 			}
 		}
 	}
-	return stallStore(w, duration)
+	return stallStore(sim, duration)
 }
 
-func stallStoreAndLoseZone(w *world, duration time.Duration) []*node {
-	w.scheduleAction(zoneLossDelay, func() { loseZone(w, 0) })
-	return stallStore(w, duration)
+func stallStoreAndLoseZone(sim *simulation, duration time.Duration) []*node {
+	sim.scheduleAction(zoneLossDelay, func() { loseZone(sim, 0) })
+	return stallStore(sim, duration)
 }
 
-func stallStoreLinks(w *world, duration time.Duration) []*node {
-	return stallLinks(w.drawNodes(w.nodeCount/5), duration, 0)
+func stallStoreLinks(sim *simulation, duration time.Duration) []*node {
+	return stallLinks(sim.drawNodes(sim.nodeCount/5), duration, 0)
 }
 
-func stallOneStoreLink(w *world, duration time.Duration) []*node {
-	return stallLinks(w.drawNodes(1), duration, 0)
+func stallOneStoreLink(sim *simulation, duration time.Duration) []*node {
+	return stallLinks(sim.drawNodes(1), duration, 0)
 }
 
-func saturateLinks(w *world, duration time.Duration) []*node {
-	maxClientCount := int(saturationFactor * float64(len(w.listClients())) / float64(w.nodeCount))
-	for _, n := range w.nodes {
+func saturateLinks(sim *simulation, duration time.Duration) []*node {
+	maxClientCount := int(saturationFactor * float64(len(sim.listClients())) / float64(sim.nodeCount))
+	for _, n := range sim.nodes {
 		var checkLink func()
 		checkLink = func() {
 			n.usage.linkShare = float64(maxClientCount) / float64(max(n.countForwardedClients(), 1))
-			if w.tick >= n.stallEndTick && n.usage.linkShare < 1 {
-				n.stallStoreLink(w.drawDuration(minSaturationStall, maxSaturationStall), saturatedLossRate)
+			if sim.tick >= n.stallEndTick && n.usage.linkShare < 1 {
+				n.stallStoreLink(sim.drawDuration(minSaturationStall, maxSaturationStall), saturatedLossRate)
 			}
-			w.scheduleAction(saturationCheckInterval, checkLink)
+			sim.scheduleAction(saturationCheckInterval, checkLink)
 		}
-		w.scheduleAction(toDuration(n.index), checkLink)
+		sim.scheduleAction(toDuration(n.index), checkLink)
 	}
-	return stallLinks(w.drawNodes(w.nodeCount/5), duration, saturatedLossRate)
+	return stallLinks(sim.drawNodes(sim.nodeCount/5), duration, saturatedLossRate)
 }
 
 func (n *node) countForwardedClients() (count int) {
@@ -205,21 +205,21 @@ func (n *node) countForwardedClients() (count int) {
 	return count
 }
 
-func crashNode(w *world, _ time.Duration) []*node {
-	nodes := w.drawNodes(1)
+func crashNode(sim *simulation, _ time.Duration) []*node {
+	nodes := sim.drawNodes(1)
 	nodes[0].crash()
 	return nodes
 }
 
-func pauseNode(w *world, duration time.Duration) []*node {
-	nodes := w.drawNodes(1)
+func pauseNode(sim *simulation, duration time.Duration) []*node {
+	nodes := sim.drawNodes(1)
 	nodes[0].state = nodePaused
-	w.scheduleAction(duration, func() { nodes[0].state = nodeRunning })
+	sim.scheduleAction(duration, func() { nodes[0].state = nodeRunning })
 	return nodes
 }
 
-func loseZone(w *world, _ time.Duration) (nodes []*node) {
-	for _, n := range w.nodes {
+func loseZone(sim *simulation, _ time.Duration) (nodes []*node) {
+	for _, n := range sim.nodes {
 		if n.zone == 0 {
 			n.state, nodes = nodeLost, append(nodes, n)
 		}
@@ -227,54 +227,54 @@ func loseZone(w *world, _ time.Duration) (nodes []*node) {
 	return nodes
 }
 
-func restartZone(w *world, duration time.Duration) []*node {
-	nodes := loseZone(w, 0)
+func restartZone(sim *simulation, duration time.Duration) []*node {
+	nodes := loseZone(sim, 0)
 	for _, n := range nodes {
 		n.crash()
-		w.scheduleAction(duration, func() { startNode(n.actor, n.index) })
+		sim.scheduleAction(duration, func() { startNode(n.actor, n.index) })
 	}
 	return nodes
 }
 
-func (w *world) computeMeanLoad() float64 {
+func (sim *simulation) computeMeanLoad() float64 {
 	var totalLoad int64
-	for _, n := range w.nodes {
+	for _, n := range sim.nodes {
 		totalLoad += n.agent.machine.Status().Load
 	}
-	return float64(totalLoad) / float64(w.nodeCount)
+	return float64(totalLoad) / float64(sim.nodeCount)
 }
 
-func pauseZoneOnSmallLinks(w *world, duration time.Duration) []*node {
-	meanLoad := w.computeMeanLoad()
-	for _, n := range w.nodes {
+func pauseZoneOnSmallLinks(sim *simulation, duration time.Duration) []*node {
+	meanLoad := sim.computeMeanLoad()
+	for _, n := range sim.nodes {
 		n.usage.maxLinkLoad = smallLinkFactor * meanLoad
 	}
-	return pauseZone(w, duration)
+	return pauseZone(sim, duration)
 }
 
-func pauseZone(w *world, duration time.Duration) []*node {
-	nodes := loseZone(w, 0)
+func pauseZone(sim *simulation, duration time.Duration) []*node {
+	nodes := loseZone(sim, 0)
 	for _, n := range nodes {
 		n.state = nodePaused
-		w.scheduleAction(duration, func() { n.state = nodeRunning })
+		sim.scheduleAction(duration, func() { n.state = nodeRunning })
 	}
 	return nodes
 }
 
-func drainNode(w *world, _ time.Duration) []*node {
-	nodes := w.drawNodes(1)
+func drainNode(sim *simulation, _ time.Duration) []*node {
+	nodes := sim.drawNodes(1)
 	n := nodes[0]
 	n.agent.deliverInput(cluster.Drain{Exit: true})
 	var exitIfDrained func()
 	exitIfDrained = func() {
 		if !n.agent.machine.CanExit() {
-			w.scheduleAction(cluster.TickInterval, exitIfDrained)
+			sim.scheduleAction(cluster.TickInterval, exitIfDrained)
 			return
 		}
 		// The memory store does not fail.
-		_ = w.store.records.RemoveNode(context.Background(), store.Lapse{Incarnation: n.self.Incarnation, Revision: math.MaxInt64})
+		_ = sim.store.records.RemoveNode(context.Background(), store.Lapse{Incarnation: n.self.Incarnation, Revision: math.MaxInt64})
 		n.crash()
-		w.scheduleAction(restartDelay, func() { startNode(n.actor, n.index) })
+		sim.scheduleAction(restartDelay, func() { startNode(n.actor, n.index) })
 	}
 	exitIfDrained()
 	return nodes
@@ -283,52 +283,52 @@ func drainNode(w *world, _ time.Duration) []*node {
 // limitProcessors gives each node factor times the CPU time that it needed in the baseline.
 func limitProcessors(nodes []*node, factor float64, duration time.Duration) []*node {
 	for _, n := range nodes {
-		n.cores = factor * n.world.slowdown * n.pastCost.Seconds() / baselineSeconds
-		n.world.scheduleAction(duration, func() { n.cores = controlCores })
+		n.cores = factor * n.simulation.slowdown * n.pastCost.Seconds() / baselineSeconds
+		n.simulation.scheduleAction(duration, func() { n.cores = controlCores })
 	}
 	return nodes
 }
 
-func starveNode(w *world, duration time.Duration) []*node {
+func starveNode(sim *simulation, duration time.Duration) []*node {
 	const share = 0.5
-	nodes := w.drawNodes(1)
+	nodes := sim.drawNodes(1)
 	nodes[0].usage.cpuShare = share
-	w.scheduleAction(duration, func() { nodes[0].usage.cpuShare = 1 })
+	sim.scheduleAction(duration, func() { nodes[0].usage.cpuShare = 1 })
 	return limitProcessors(nodes, share, duration)
 }
 
-func loseZoneWhileBusy(w *world, duration time.Duration) []*node {
-	limitProcessors(w.nodes, 3, duration)
-	return loseZone(w, 0)
+func loseZoneWhileBusy(sim *simulation, duration time.Duration) []*node {
+	limitProcessors(sim.nodes, 3, duration)
+	return loseZone(sim, 0)
 }
 
-func pauseNodesRepeatedly(w *world, duration time.Duration) []*node {
-	endTick := w.tick + toTicks(duration)
-	for _, n := range w.nodes {
+func pauseNodesRepeatedly(sim *simulation, duration time.Duration) []*node {
+	endTick := sim.tick + toTicks(duration)
+	for _, n := range sim.nodes {
 		var startPause func()
 		startPause = func() {
-			if w.tick >= endTick {
+			if sim.tick >= endTick {
 				return
 			}
 			n.state = nodePaused
-			w.scheduleAction(w.drawDuration(minNoisyPause, maxNoisyPause), func() {
+			sim.scheduleAction(sim.drawDuration(minNoisyPause, maxNoisyPause), func() {
 				n.state = nodeRunning
-				w.scheduleAction(w.drawDuration(minNoisyRun, maxNoisyRun), startPause)
+				sim.scheduleAction(sim.drawDuration(minNoisyRun, maxNoisyRun), startPause)
 			})
 		}
-		w.scheduleAction(w.drawDuration(0, maxNoisyRun), startPause)
+		sim.scheduleAction(sim.drawDuration(0, maxNoisyRun), startPause)
 	}
-	return w.nodes
+	return sim.nodes
 }
 
-func slowDownClients(w *world, duration time.Duration) []*node {
+func slowDownClients(sim *simulation, duration time.Duration) []*node {
 	periodTicks := toTicks(slowLinkPeriod)
-	for _, s := range w.shards {
+	for _, s := range sim.shards {
 		for _, clients := range s.rooms {
-			if w.random.Float64() >= slowRoomFraction {
+			if sim.random.Float64() >= slowRoomFraction {
 				continue
 			}
-			roomFault := linkFault{w.tick + w.random.IntN(periodTicks), w.tick + toTicks(duration), periodTicks, toTicks(slowLinkStall)}
+			roomFault := linkFault{sim.tick + sim.random.IntN(periodTicks), sim.tick + toTicks(duration), periodTicks, toTicks(slowLinkStall)}
 			for _, c := range clients {
 				c.impairLink(roomFault)
 			}
@@ -337,17 +337,17 @@ func slowDownClients(w *world, duration time.Duration) []*node {
 	return nil
 }
 
-func switchNetworks(w *world, _ time.Duration) []*node {
-	for _, c := range w.listClients() {
+func switchNetworks(sim *simulation, _ time.Duration) []*node {
+	for _, c := range sim.listClients() {
 		c.switchNetwork()
 	}
 	return nil
 }
 
-func disconnectClients(w *world, duration time.Duration) []*node {
+func disconnectClients(sim *simulation, duration time.Duration) []*node {
 	ticks := toTicks(duration)
-	for _, c := range w.listClients() {
-		c.impairLink(linkFault{w.tick, w.tick + ticks, ticks, ticks})
+	for _, c := range sim.listClients() {
+		c.impairLink(linkFault{sim.tick, sim.tick + ticks, ticks, ticks})
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ type runKey struct {
 	duration  time.Duration
 }
 
-// checkedRun is a result without its world, and the tables that the command prints for it.
+// checkedRun is a result without its simulation, and the tables that the command prints for it.
 type checkedRun struct {
 	checks []check
 	// firstSeconds has the totals of as many seconds as a run without a fault has.
@@ -190,15 +190,15 @@ func TestNearlyFullLinksEverywhereMoveFewRooms(t *testing.T) {
 	config := getTestConfig()
 	config.nodeCount = 2 * smallNodeCount
 	roomCount := 0
-	limitLinks := func(w *world, _ time.Duration) []*node {
-		for _, s := range w.shards {
+	limitLinks := func(sim *simulation, _ time.Duration) []*node {
+		for _, s := range sim.shards {
 			roomCount += len(s.rooms)
 		}
-		meanLoad := w.computeMeanLoad()
-		for _, n := range w.nodes {
-			n.usage.maxLinkLoad = (0.9 + 0.35*w.random.Float64()) * meanLoad
+		meanLoad := sim.computeMeanLoad()
+		for _, n := range sim.nodes {
+			n.usage.maxLinkLoad = (0.9 + 0.35*sim.random.Float64()) * meanLoad
 		}
-		return w.nodes
+		return sim.nodes
 	}
 	var tables strings.Builder
 	r := runAndDescribe(&tables, config, fault{name: "small-links", inject: limitLinks}, 12)

@@ -32,52 +32,52 @@ type noisyLink struct {
 }
 
 // startNoisyLinks gives every node a link that its load nearly fills, and that has dips for duration.
-func startNoisyLinks(w *world, duration time.Duration) []*node {
-	meanLoad, endTick := w.computeMeanLoad(), w.tick+toTicks(duration)
-	for _, n := range w.nodes {
-		link := &noisyLink{node: n, fullLoad: meanLoad / w.drawFraction(minLinkUtilization, maxLinkUtilization), share: 1, spareTick: w.tick}
+func startNoisyLinks(sim *simulation, duration time.Duration) []*node {
+	meanLoad, endTick := sim.computeMeanLoad(), sim.tick+toTicks(duration)
+	for _, n := range sim.nodes {
+		link := &noisyLink{node: n, fullLoad: meanLoad / sim.drawFraction(minLinkUtilization, maxLinkUtilization), share: 1, spareTick: sim.tick}
 		link.updateShedding()
-		w.scheduleAction(w.drawDuration(0, maxDipGap), func() { link.startDip(endTick) })
+		sim.scheduleAction(sim.drawDuration(0, maxDipGap), func() { link.startDip(endTick) })
 	}
-	return w.nodes
+	return sim.nodes
 }
 
-func (w *world) drawFraction(minimum, maximum float64) float64 {
-	return minimum + (maximum-minimum)*w.random.Float64()
+func (sim *simulation) drawFraction(minimum, maximum float64) float64 {
+	return minimum + (maximum-minimum)*sim.random.Float64()
 }
 
 func (l *noisyLink) startDip(endTick int) {
-	w := l.node.world
-	if w.tick >= endTick {
+	sim := l.node.simulation
+	if sim.tick >= endTick {
 		return
 	}
-	l.share = w.drawFraction(minDipShare, maxDipShare)
-	w.scheduleAction(w.drawDuration(minDipDuration, maxDipDuration), func() {
+	l.share = sim.drawFraction(minDipShare, maxDipShare)
+	sim.scheduleAction(sim.drawDuration(minDipDuration, maxDipDuration), func() {
 		l.share = 1
-		w.scheduleAction(w.drawDuration(minDipGap, maxDipGap), func() { l.startDip(endTick) })
+		sim.scheduleAction(sim.drawDuration(minDipGap, maxDipGap), func() { l.startDip(endTick) })
 	})
 }
 
 // updateShedding sets what the node sends, and the loss of whatever exceeds the link's rate. It repeats itself.
 func (l *noisyLink) updateShedding() {
-	n, w := l.node, l.node.world
-	w.scheduleAction(linkUpdateInterval, l.updateShedding)
+	n, sim := l.node, l.node.simulation
+	sim.scheduleAction(linkUpdateInterval, l.updateShedding)
 	carriedShare := l.share * l.fullLoad / float64(max(n.agent.machine.Status().Load, 1))
 	if carriedShare < 1 && n.state == nodeRunning {
-		l.fullTick, l.isShedding = w.tick, l.isShedding || w.tick-l.spareTick >= toTicks(sheddingDelay)
+		l.fullTick, l.isShedding = sim.tick, l.isShedding || sim.tick-l.spareTick >= toTicks(sheddingDelay)
 	} else {
-		l.spareTick, l.isShedding = w.tick, l.isShedding && w.tick-l.fullTick < toTicks(sheddingHold)
+		l.spareTick, l.isShedding = sim.tick, l.isShedding && sim.tick-l.fullTick < toTicks(sheddingHold)
 	}
 	switch {
 	case !l.isShedding:
 		n.usage.linkShare = 1
 	case carriedShare < 1:
-		n.usage.linkShare = min(carriedShare*w.drawFraction(1-sheddingError, 1+sheddingError), 1-sheddingError)
+		n.usage.linkShare = min(carriedShare*sim.drawFraction(1-sheddingError, 1+sheddingError), 1-sheddingError)
 	}
 	n.linkLossRate = min(max(1-carriedShare/n.usage.linkShare, 0), maxLinkLossRate)
 }
 
-func pauseZoneOnNoisyLinks(w *world, duration time.Duration) []*node {
-	startNoisyLinks(w, duration)
-	return pauseZone(w, duration)
+func pauseZoneOnNoisyLinks(sim *simulation, duration time.Duration) []*node {
+	startNoisyLinks(sim, duration)
+	return pauseZone(sim, duration)
 }

@@ -45,7 +45,7 @@ func (d *replicaDriver) installTable(next *table.Table) {
 }
 
 func (d *replicaDriver) isForwarding() bool {
-	now := d.node.world.readClock()
+	now := d.node.simulation.readClock()
 	return d.activation.Epoch != 0 && now.Before(d.node.permitDeadline) && (d.deadline.IsZero() || now.Before(d.deadline))
 }
 
@@ -73,17 +73,17 @@ func (c *client) findPath(transportID uint64) *mediaPath {
 }
 
 func (c *client) configurePath(configure clientstate.ConfigureTransport) {
-	if w := c.shard.world; c.findPath(configure.TransportID) == nil {
+	if sim := c.shard.simulation; c.findPath(configure.TransportID) == nil {
 		c.paths = append(c.paths, &mediaPath{
-			transportID: configure.TransportID, node: w.nodesByURL[configure.Node.URL], candidates: configure.Remote.Candidates,
-			key: transportKey{configure.Remote.Ufrag, configure.Local.Ufrag}, PathMonitor: simenv.PathMonitor{ReceivedAt: w.getUptime()},
+			transportID: configure.TransportID, node: sim.nodesByURL[configure.Node.URL], candidates: configure.Remote.Candidates,
+			key: transportKey{configure.Remote.Ufrag, configure.Local.Ufrag}, PathMonitor: simenv.PathMonitor{ReceivedAt: sim.getUptime()},
 		})
 	}
 }
 
 // isPathWorking also starts the handshake of a path whose packets have begun to arrive.
 func (c *client) isPathWorking(path *mediaPath) bool {
-	if path.route = c.findMediaRoute(path); path.route == nil || path.node.state != nodeRunning || c.getSendTick() > c.shard.world.tick {
+	if path.route = c.findMediaRoute(path); path.route == nil || path.node.state != nodeRunning || c.getSendTick() > c.shard.simulation.tick {
 		return false
 	}
 	if path.server == nil || path.server.isRemoved {
@@ -98,9 +98,9 @@ func (c *client) isPathWorking(path *mediaPath) bool {
 }
 
 func (c *client) startHandshake(path *mediaPath) {
-	n, w := path.node, c.shard.world
+	n, sim := path.node, c.shard.simulation
 	path.hasStartedHandshake = true
-	c.shard.sendMessage(n.actor, w.tick+(2*handshakeRoundTrips-1)*c.getLatencyTicks(n), func() {
+	c.shard.sendMessage(n.actor, sim.tick+(2*handshakeRoundTrips-1)*c.getLatencyTicks(n), func() {
 		n.queueJob(func() {
 			n.chargeWork(dtlsHandshake, 1)
 			n.sendMessage(c.shard.actor, n.drawHandshakeTick()+c.getLatencyTicks(n), func() {
@@ -114,14 +114,14 @@ func (c *client) startHandshake(path *mediaPath) {
 // drawHandshakeTick returns when the last flight of a DTLS handshake leaves a noisyLink.
 func (n *node) drawHandshakeTick() int {
 	if n.linkLossRate == 0 {
-		return n.world.tick
+		return n.simulation.tick
 	}
-	return n.drawTransmissionTick(n.world.tick, n.random)
+	return n.drawTransmissionTick(n.simulation.tick, n.random)
 }
 
 // receivePackets also tells the replica that the client's packets arrive, as package forward does.
 func (c *client) receivePackets(path *mediaPath) {
-	tick, server := c.shard.world.tick, path.server
+	tick, server := c.shard.simulation.tick, path.server
 	if tick-path.reportedTick >= toTicks(table.ActivityInterval) {
 		path.reportedTick = tick
 		target, received := path.node, replica.MediaReceived{TransportID: server.id}
@@ -133,12 +133,12 @@ func (c *client) receivePackets(path *mediaPath) {
 		}
 		c.shard.sendMessage(target.actor, tick+c.getLatencyTicks(target), func() {
 			if server.driver.deliverInput(received); received.RelayURL == "" {
-				target.reachability.RecordDatagram(target.world.readClock())
+				target.reachability.RecordDatagram(target.simulation.readClock())
 			}
 		})
 	}
 	if path.transportID == c.sendID && server.driver.isForwarding() {
-		c.longestGapTicks = max(c.longestGapTicks, tick-max(c.mediaTick, c.shard.world.faultTick))
+		c.longestGapTicks = max(c.longestGapTicks, tick-max(c.mediaTick, c.shard.simulation.faultTick))
 		c.mediaTick, c.inbox = tick, append(c.inbox, clientstate.MediaReceived{})
 	}
 }
@@ -150,7 +150,7 @@ func (c *client) pollPaths() {
 		if isWorking {
 			c.receivePackets(path)
 		}
-		if state, isDue := path.Update(c.shard.world.getUptime(), isWorking); isDue {
+		if state, isDue := path.Update(c.shard.simulation.getUptime(), isWorking); isDue {
 			c.inbox = append(c.inbox, clientstate.PathChanged{TransportID: path.transportID, State: state})
 		}
 	}

@@ -62,9 +62,9 @@ func countPeerBytes(effect cluster.Effect) int {
 func (c *peerClient) executeEffect(effect cluster.Effect, byteCount int) {
 	switch effect := effect.(type) {
 	case cluster.SendProbe:
-		peer := c.node.world.nodesByURL[effect.Target.PeerURL]
+		peer := c.node.simulation.nodesByURL[effect.Target.PeerURL]
 		c.callPeer(effect.Target, false, byteCount, func(sendReply replyFunc) cluster.Input {
-			reply := peer.reachability.AnswerProbe(peer.world.readClock(), effect.Probe.ListSessions())
+			reply := peer.reachability.AnswerProbe(peer.simulation.readClock(), effect.Probe.ListSessions())
 			sendReply(&reply, countJSONBytes(reply))
 			return effect.Probe
 		}, func(outcome cluster.ProbeOutcome, body any) cluster.Input {
@@ -116,8 +116,8 @@ func (c *peerClient) notifyPeer(target store.Node, input cluster.Input, byteCoun
 
 // callPeer passes the result of buildRequest to the agent of target. buildResult may be nil.
 func (c *peerClient) callPeer(target store.Node, isFeed bool, byteCount int, buildRequest func(replyFunc) cluster.Input, buildResult resultFunc) {
-	n, w := c.node, c.node.world
-	peer, deadlineTick, isFinished := w.nodesByURL[target.PeerURL], w.tick+toTicks(cluster.ProbeTimeout), false
+	n, sim := c.node, c.node.simulation
+	peer, deadlineTick, isFinished := sim.nodesByURL[target.PeerURL], sim.tick+toTicks(cluster.ProbeTimeout), false
 	finishCall := func(outcome cluster.ProbeOutcome, reply any, replyByteCount int) {
 		if isFinished {
 			return
@@ -129,18 +129,18 @@ func (c *peerClient) callPeer(target store.Node, isFeed bool, byteCount int, bui
 	}
 	n.counts.events[peerCalls]++
 	if peer.state == nodeCrashed || peer.self != target {
-		n.scheduleCall(2*w.getDelayTicks(n.region, peer.region), func() { n.queueJob(func() { finishCall(cluster.ProbeCrashed, nil, 0) }) })
+		n.scheduleCall(2*sim.getDelayTicks(n.region, peer.region), func() { n.queueJob(func() { finishCall(cluster.ProbeCrashed, nil, 0) }) })
 		return
 	}
-	n.scheduleCall(deadlineTick-w.tick, func() { n.queueJob(func() { finishCall(cluster.ProbeSilent, nil, 0) }) })
+	n.scheduleCall(deadlineTick-sim.tick, func() { n.queueJob(func() { finishCall(cluster.ProbeSilent, nil, 0) }) })
 	n.queueJob(func() {
-		if w.tick >= deadlineTick {
+		if sim.tick >= deadlineTick {
 			return
 		}
 		handshakeCount := c.acquireConnection(peerConnection{peer, isFeed})
 		n.chargeWork(peerCall, 1)
 		// TCP and TLS take two round trips.
-		setupTicks := 4 * handshakeCount * w.getDelayTicks(n.region, peer.region)
+		setupTicks := 4 * handshakeCount * sim.getDelayTicks(n.region, peer.region)
 		c.transmitMessage(peer, byteCount, setupTicks, deadlineTick, func() {
 			peer.chargeWork(peerHandshake, handshakeCount)
 			peer.chargeWork(peerCall, 1)
@@ -161,11 +161,11 @@ func (c *peerClient) acquireConnection(connection peerConnection) (handshakeCoun
 		delete(c.closeTicks, connection)
 		return 0
 	}
-	if n.world.tick >= c.closeTicks[connection] {
+	if n.simulation.tick >= c.closeTicks[connection] {
 		n.counts.events[peerDials]++
 		handshakeCount = 1
 	}
-	c.closeTicks[connection] = n.world.tick + toTicks(peerIdleTimeout)
+	c.closeTicks[connection] = n.simulation.tick + toTicks(peerIdleTimeout)
 	n.chargeWork(peerHandshake, handshakeCount)
 	return handshakeCount
 }
@@ -177,6 +177,6 @@ func (c *peerClient) transmitMessage(peer *node, byteCount, setupTicks, deadline
 		return
 	}
 	n.counts.events[peerBytes] += headerBytes + byteCount
-	tick := c.link.reserve(n.world.tick, headerBytes+byteCount)
+	tick := c.link.reserve(n.simulation.tick, headerBytes+byteCount)
 	n.sendMessage(peer.actor, n.getArrivalTick(peer, peer.drawTransmissionTick(n.drawTransmissionTick(tick, n.random), n.random))+setupTicks+1, func() { peer.queueJob(job) })
 }

@@ -65,36 +65,36 @@ func (n *node) getArrivalTick(peer *node, tick int) int {
 	if n.region == peer.region {
 		return tick
 	}
-	return max(tick, n.cutEndTick, peer.cutEndTick) + n.world.getDelayTicks(n.region, peer.region)
+	return max(tick, n.cutEndTick, peer.cutEndTick) + n.simulation.getDelayTicks(n.region, peer.region)
 }
 
 func (n *node) isCutOffFrom(peer *node) bool {
-	return n.region != peer.region && n.world.tick < max(n.cutEndTick, peer.cutEndTick)
+	return n.region != peer.region && n.simulation.tick < max(n.cutEndTick, peer.cutEndTick)
 }
 
 // getStoreDelayTicks returns the delay of a request of n until it reaches the leader, and that from there until its reply.
 // The leader is in the first region, where an election also puts it.
 func (n *node) getStoreDelayTicks() (request, reply int) {
-	w := n.world
-	if w.regionCount < 2 {
+	sim := n.simulation
+	if sim.regionCount < 2 {
 		return 0, 0
 	}
-	request = w.getDelayTicks(n.region, 0)
-	return request, request + toTicks(w.regionRTT)
+	request = sim.getDelayTicks(n.region, 0)
+	return request, request + toTicks(sim.regionRTT)
 }
 
 // getLatencyTicks returns the one-way delay between c and n.
 func (c *client) getLatencyTicks(n *node) int {
-	return c.latencyTicks + n.world.getDelayTicks(c.shard.region, n.region)
+	return c.latencyTicks + n.simulation.getDelayTicks(c.shard.region, n.region)
 }
 
 // listRegionNodes returns the nodes of the last region.
-func (w *world) listRegionNodes() []*node {
-	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.region != w.regionCount-1 })
+func (sim *simulation) listRegionNodes() []*node {
+	return slices.DeleteFunc(slices.Clone(sim.nodes), func(n *node) bool { return n.region != sim.regionCount-1 })
 }
 
-func loseRegion(w *world, _ time.Duration) []*node {
-	nodes := w.listRegionNodes()
+func loseRegion(sim *simulation, _ time.Duration) []*node {
+	nodes := sim.listRegionNodes()
 	for _, n := range nodes {
 		n.state = nodeLost
 	}
@@ -102,25 +102,25 @@ func loseRegion(w *world, _ time.Duration) []*node {
 }
 
 // loseLeaderRegion draws the election's duration as the earlier of two followers' timeouts.
-func loseLeaderRegion(w *world, _ time.Duration) []*node {
-	drawTimeout := func() time.Duration { return w.drawDuration(maxElectionDuration/2, maxElectionDuration) }
-	stallStore(w, min(drawTimeout(), drawTimeout())+2*w.regionRTT)
-	return loseRegion(w, 0)
+func loseLeaderRegion(sim *simulation, _ time.Duration) []*node {
+	drawTimeout := func() time.Duration { return sim.drawDuration(maxElectionDuration/2, maxElectionDuration) }
+	stallStore(sim, min(drawTimeout(), drawTimeout())+2*sim.regionRTT)
+	return loseRegion(sim, 0)
 }
 
-func restartRegion(w *world, duration time.Duration) []*node {
-	nodes := loseLeaderRegion(w, 0)
+func restartRegion(sim *simulation, duration time.Duration) []*node {
+	nodes := loseLeaderRegion(sim, 0)
 	for _, n := range nodes {
 		n.crash()
-		w.scheduleAction(duration, func() { startNode(n.actor, n.index) })
+		sim.scheduleAction(duration, func() { startNode(n.actor, n.index) })
 	}
 	return nodes
 }
 
-func cutRegion(w *world, duration time.Duration) []*node {
-	nodes := w.listRegionNodes()
+func cutRegion(sim *simulation, duration time.Duration) []*node {
+	nodes := sim.listRegionNodes()
 	for _, n := range nodes {
-		n.cutEndTick = w.tick + toTicks(duration)
+		n.cutEndTick = sim.tick + toTicks(duration)
 	}
 	return stallLinks(nodes, duration, 0)
 }
@@ -136,16 +136,16 @@ type regionOutcome struct {
 	restoreTimes []time.Duration
 }
 
-func (w *world) describeRegions() (outcome regionOutcome) {
-	for _, s := range w.shards {
-		isAvailable := slices.ContainsFunc(w.nodes, func(n *node) bool { return n.region == s.region && n.state == nodeRunning })
+func (sim *simulation) describeRegions() (outcome regionOutcome) {
+	for _, s := range sim.shards {
+		isAvailable := slices.ContainsFunc(sim.nodes, func(n *node) bool { return n.region == s.region && n.state == nodeRunning })
 		for _, clients := range s.rooms {
-			if isAvailable && w.store.owners[clients[0].claims.Room].region != s.region {
+			if isAvailable && sim.store.owners[clients[0].claims.Room].region != s.region {
 				outcome.displacedCount++
 			}
 		}
 	}
-	for _, c := range w.listClients() {
+	for _, c := range sim.listClients() {
 		if slices.ContainsFunc(c.connections, func(conn *connection) bool { return conn.node.region != c.connections[0].node.region }) {
 			outcome.remoteStandbyCount++
 		}

@@ -15,7 +15,7 @@ const relayedPacketsPerSecond = 220
 
 // openTunnel gives the connection of open a second leg, on the target. Its stream needs no handshake of its own.
 func (n *node) openTunnel(open cluster.OpenTunnel) {
-	near, target := n.connections[open.Attach.Connection], n.world.nodesByURL[open.Target.PeerURL]
+	near, target := n.connections[open.Attach.Connection], n.simulation.nodesByURL[open.Target.PeerURL]
 	if near == nil {
 		return
 	}
@@ -33,7 +33,7 @@ func (n *node) openTunnel(open cluster.OpenTunnel) {
 func (conn *connection) sendThroughTunnel(other *connection, job func()) {
 	n := conn.node
 	n.chargeWork(clientMessage, 1)
-	conn.tunnelTick = max(conn.tunnelTick, n.getArrivalTick(other.node, other.node.drawTransmissionTick(n.drawTransmissionTick(n.world.tick, n.random), n.random))+1)
+	conn.tunnelTick = max(conn.tunnelTick, n.getArrivalTick(other.node, other.node.drawTransmissionTick(n.drawTransmissionTick(n.simulation.tick, n.random), n.random))+1)
 	n.sendMessage(other.node.actor, conn.tunnelTick, func() { other.node.queueJob(job) })
 }
 
@@ -54,7 +54,7 @@ func (conn *connection) describeTunnel() replica.Relay {
 // findMediaRoute returns the first candidate of path that the client reaches, or nil.
 func (c *client) findMediaRoute(path *mediaPath) *node {
 	for _, candidate := range path.candidates {
-		if entry := c.shard.world.nodes[simenv.GetNodeIndex(candidate)]; entry.state == nodeRunning && entry != c.blockedNode {
+		if entry := c.shard.simulation.nodes[simenv.GetNodeIndex(candidate)]; entry.state == nodeRunning && entry != c.blockedNode {
 			return entry
 		}
 	}
@@ -65,19 +65,19 @@ func (c *client) findMediaRoute(path *mediaPath) *node {
 func (c *client) chargeRelayedMedia(path *mediaPath, duration time.Duration) {
 	packetCount := int(relayedPacketsPerSecond * duration.Seconds())
 	for _, n := range []*node{path.route, path.node} {
-		c.shard.sendMessage(n.actor, c.shard.world.tick, func() { n.chargeWork(relayedPacket, packetCount) })
+		c.shard.sendMessage(n.actor, c.shard.simulation.tick, func() { n.chargeWork(relayedPacket, packetCount) })
 	}
 }
 
 // blockOwners cuts clients off from the node on which their room started, for duration. isBlocked takes a client's index in its room.
-func blockOwners(w *world, duration time.Duration, shards []*shard, isBlocked func(index int) bool) {
+func blockOwners(sim *simulation, duration time.Duration, shards []*shard, isBlocked func(index int) bool) {
 	for _, s := range shards {
-		home := w.nodesByURL[s.seedURLs[0]]
+		home := sim.nodesByURL[s.seedURLs[0]]
 		for _, clients := range s.rooms {
 			for index, c := range clients {
 				if isBlocked(index) {
 					c.blockNode(home)
-					w.scheduleAction(duration, func() { c.blockedNode = nil })
+					sim.scheduleAction(duration, func() { c.blockedNode = nil })
 				}
 			}
 		}
@@ -92,19 +92,19 @@ func (c *client) blockNode(blocked *node) {
 }
 
 // blockSomeClients leaves every owner with at least half of each room.
-func blockSomeClients(w *world, duration time.Duration) []*node {
-	blockOwners(w, duration, w.shards, func(index int) bool { return index%3 == 1 })
+func blockSomeClients(sim *simulation, duration time.Duration) []*node {
+	blockOwners(sim, duration, sim.shards, func(index int) bool { return index%3 == 1 })
 	return nil
 }
 
 // blockZone leaves each owner of a zone with one client per room, so that no standby takes over by itself.
-func blockZone(w *world, duration time.Duration) []*node {
-	nodeCount := w.nodeCount / zoneCount
-	blockOwners(w, duration, w.shards[:nodeCount], func(index int) bool { return index > 0 })
-	for _, s := range w.shards[:nodeCount] {
+func blockZone(sim *simulation, duration time.Duration) []*node {
+	nodeCount := sim.nodeCount / zoneCount
+	blockOwners(sim, duration, sim.shards[:nodeCount], func(index int) bool { return index > 0 })
+	for _, s := range sim.shards[:nodeCount] {
 		for _, c := range s.clients {
 			c.isAffected = true
 		}
 	}
-	return w.nodes[:nodeCount]
+	return sim.nodes[:nodeCount]
 }

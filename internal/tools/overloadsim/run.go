@@ -46,22 +46,22 @@ func runFault(config config, f fault, afterSeconds int, reportSecond func(endSec
 	if f.hasRegions {
 		config.regionCount = cmp.Or(config.regionCount, defaultRegionCount)
 	}
-	w := newWorld(config)
-	w.advanceClock(warmupDuration)
-	w.chargesWork = true
-	w.takeSecond()
+	sim := newSimulation(config)
+	sim.advanceClock(warmupDuration)
+	sim.chargesWork = true
+	sim.takeSecond()
 	runSeconds := func(first, end int) (seconds []second) {
 		for index := first; index < end; index++ {
-			w.advanceClock(time.Second)
-			seconds = append(seconds, w.takeSecond())
+			sim.advanceClock(time.Second)
+			seconds = append(seconds, sim.takeSecond())
 			reportSecond(index+1, &seconds[len(seconds)-1])
 		}
 		return seconds
 	}
 	r := &result{fault: f, nodeCount: config.nodeCount, baseline: runSeconds(-baselineSeconds, 0)}
-	w.faultTick = w.tick
-	r.faultyNodes = f.inject(w, f.duration)
-	for _, c := range w.listClients() {
+	sim.faultTick = sim.tick
+	r.faultyNodes = f.inject(sim, f.duration)
+	for _, c := range sim.listClients() {
 		r.clientCount++
 		isFaulty := func(conn *connection) bool { return slices.Contains(r.faultyNodes, conn.node) }
 		if c.isAffected = c.isAffected || slices.ContainsFunc(c.connections, isFaulty); c.isAffected {
@@ -70,7 +70,7 @@ func runFault(config config, f fault, afterSeconds int, reportSecond func(endSec
 	}
 	r.seconds = runSeconds(0, f.getSeconds()+f.extraSeconds+afterSeconds)
 	if config.regionCount > 0 {
-		r.regions = new(w.describeRegions())
+		r.regions = new(sim.describeRegions())
 	}
 	return r
 }
@@ -81,10 +81,10 @@ func (f fault) getSeconds() int {
 }
 
 // takeSecond returns what has happened since the last call.
-func (w *world) takeSecond() second {
-	s := second{counts: w.takeCounts(), claims: w.store.claims, imbalance: w.computeImbalance()}
-	w.store.claims = nil
-	for _, record := range w.store.records.ListRecords().Nodes {
+func (sim *simulation) takeSecond() second {
+	s := second{counts: sim.takeCounts(), claims: sim.store.claims, imbalance: sim.computeImbalance()}
+	sim.store.claims = nil
+	for _, record := range sim.store.records.ListRecords().Nodes {
 		if s.recordByteCount += countJSONBytes(record); record.Stalling {
 			s.stallingCount++
 		}
@@ -92,9 +92,9 @@ func (w *world) takeSecond() second {
 	return s
 }
 
-func (w *world) computeImbalance() float64 {
+func (sim *simulation) computeImbalance() float64 {
 	var highest, total, count int64
-	for _, n := range w.nodes {
+	for _, n := range sim.nodes {
 		if load := n.agent.machine.Status().Load; n.state == nodeRunning {
 			highest, total, count = max(highest, load), total+load, count+1
 		}

@@ -39,15 +39,15 @@ type shard struct {
 	clients, queuedClients []*client
 }
 
-func newShard(w *world, home *node) *shard {
-	s := &shard{actor: w.addActor(), homeName: home.self.Name, region: home.region, seedURLs: []string{home.self.URL}}
-	for _, index := range s.random.Perm(w.nodeCount) {
-		if index != home.index && len(s.seedURLs) != w.seedURLCount {
-			s.seedURLs = append(s.seedURLs, w.nodes[index].self.URL)
+func newShard(sim *simulation, home *node) *shard {
+	s := &shard{actor: sim.addActor(), homeName: home.self.Name, region: home.region, seedURLs: []string{home.self.URL}}
+	for _, index := range s.random.Perm(sim.nodeCount) {
+		if index != home.index && len(s.seedURLs) != sim.seedURLCount {
+			s.seedURLs = append(s.seedURLs, sim.nodes[index].self.URL)
 		}
 	}
 	for _, group := range roomGroups {
-		for range int(math.Round(float64(group.count) * w.roomScale)) {
+		for range int(math.Round(float64(group.count) * sim.roomScale)) {
 			s.addRoom(group.size, firstJoinTime, lastJoinTime)
 		}
 	}
@@ -78,13 +78,13 @@ func (s *shard) runTick() {
 		c.runStep()
 	}
 	s.queuedClients = s.queuedClients[:0]
-	if s.world.isDue(time.Second/samplesPerSecond, s.actorIndex) {
+	if s.simulation.isDue(time.Second/samplesPerSecond, s.actorIndex) {
 		s.sampleClients()
 	}
 }
 
 func (s *shard) sampleClients() {
-	tick, events := s.world.tick, &s.counts.events
+	tick, events := s.simulation.tick, &s.counts.events
 	for _, c := range s.clients {
 		if tick < c.firstSampleTick {
 			continue

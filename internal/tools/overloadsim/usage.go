@@ -39,7 +39,7 @@ func (n *node) sampleUsage() {
 	u.sample.Rooms = make(map[cluster.ReplicaID]capacity.Traffic, len(n.runningReplicas))
 	for _, driver := range n.runningReplicas {
 		if driver.isOwner && driver.isForwarding() {
-			packetCount := float64(driver.subscriptionCount) * packetsPerSubscription * interval.Seconds() / n.world.roomScale
+			packetCount := float64(driver.subscriptionCount) * packetsPerSubscription * interval.Seconds() / n.simulation.roomScale
 			for _, traffic := range [...]*capacity.Traffic{&driver.traffic, &u.sample.Node.Traffic} {
 				traffic.PacketsOut += uint64(share * packetCount)
 				traffic.BytesOut += uint64(share * packetCount * packetBytes)
@@ -56,7 +56,7 @@ func (n *node) sampleUsage() {
 	n.agent.deliverInput(u.sample)
 	if share < 1 {
 		n.counts.events[overloadedSamples]++
-		n.reachability.RecordOverload(n.world.readClock())
+		n.reachability.RecordOverload(n.simulation.readClock())
 	}
 	if u.isOverloaded != (share < 1) {
 		u.isOverloaded, u.wasOverloaded = share < 1, true
@@ -68,5 +68,5 @@ func (n *node) sampleUsage() {
 func (n *node) takeBusyTime() time.Duration {
 	previous := n.sampledCost
 	n.sampledCost = n.pastCost + n.counts.work.getCost()
-	return time.Duration(float64(n.sampledCost-previous) * n.world.slowdown)
+	return time.Duration(float64(n.sampledCost-previous) * n.simulation.slowdown)
 }

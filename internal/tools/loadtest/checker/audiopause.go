@@ -11,7 +11,7 @@ import (
 const minPlayingAudioCount = 3
 
 // resolveAudioPauses gives the audio streams of c their announced pauses, except while fewer than minPlayingAudioCount
-// others were subscribed and not paused. No announcement excuses a gap then.
+// others were subscribed and not paused. No announcement exempts a gap then.
 func (c *client) resolveAudioPauses() {
 	announced, hasPause := map[*stream]intervalSet{}, false
 	for trackID, s := range c.streams {

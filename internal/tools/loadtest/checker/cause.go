@@ -7,7 +7,7 @@ import (
 )
 
 // The other checks accept an outage that the SDK reports. Those of this file apply to lossless links, and accept
-// only the time around an injected fault or a move, so that the system cannot excuse itself.
+// only the time around an injected fault or a move, so that the system cannot justify its own gaps.
 
 // addRecoveryTime extends a fault to the packets in transit at its start, and to the recovery from it.
 func addRecoveryTime(start, end history.Time) interval {
@@ -31,7 +31,7 @@ func (m *faultModel) findClientFaultPeriods(c *client) intervalSet {
 	return mergeIntervals(append(periods, interval{getTime(c.closed) - observationMargin, never})...)
 }
 
-// findExplainedOutages returns when an injected fault excuses the media and the negotiation of c. A store fault counts only
+// findExplainedOutages returns when an injected fault exempts the media and the negotiation of c. A store fault counts only
 // together with a fault of a node, because the room cannot move then, or of c, which may have missed a move.
 func (m *faultModel) findExplainedOutages(c *client) intervalSet {
 	storeFaults := m.findFaultPeriods(func(fault history.Fault) bool { return fault.StoreMember != "" })

@@ -8,9 +8,9 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// findRestoreObstacles returns the start of each fault of a node and the periods in which every node had a
+// findDeadlineResets returns the start of each fault of a node and the periods in which every node had a
 // fault, and separately the start of each fault of a store member and the periods without a certain quorum.
-func (m *faultModel) findRestoreObstacles() (obstacles, quorumLosses intervalSet) {
+func (m *faultModel) findDeadlineResets() (resets, quorumLosses intervalSet) {
 	faultsByNode := map[string][]interval{}
 	for _, fault := range m.room.faults {
 		period := interval{fault.Start, fault.End}
@@ -18,7 +18,7 @@ func (m *faultModel) findRestoreObstacles() (obstacles, quorumLosses intervalSet
 		case fault.Client != 0:
 		case fault.Node != "":
 			faultsByNode[fault.Node] = append(faultsByNode[fault.Node], period)
-			obstacles = append(obstacles, interval{fault.Start, fault.Start})
+			resets = append(resets, interval{fault.Start, fault.Start})
 		default:
 			quorumLosses = append(quorumLosses, m.findQuorumLosses(fault)...)
 		}
@@ -28,9 +28,9 @@ func (m *faultModel) findRestoreObstacles() (obstacles, quorumLosses intervalSet
 		for _, periods := range faultsByNode {
 			withoutNode = withoutNode.intersect(periods...)
 		}
-		obstacles = append(obstacles, withoutNode...)
+		resets = append(resets, withoutNode...)
 	}
-	return mergeIntervals(obstacles...), mergeIntervals(quorumLosses...)
+	return mergeIntervals(resets...), mergeIntervals(quorumLosses...)
 }
 
 // interruptsClients excludes the faults during which a node keeps serving its clients.
@@ -39,22 +39,22 @@ func interruptsClients(fault history.Fault) bool {
 }
 
 // checkRestoreDeadline reports whether the wait from fault until restored stayed below settleTimeout. The
-// clock starts again after each of faultModel.restoreObstacles and of exempt.
+// clock starts again after each of faultModel.deadlineResets and of exempt.
 func (k *restoreChecker) checkRestoreDeadline(fault history.Fault, restored history.Time, exempt ...intervalSet) (isMet bool) {
 	waiting := interval{getRestoreStart(fault), restored}
 	if !interruptsClients(fault) || waiting.duration() < settleTimeout {
 		return true
 	}
-	if waiting.subtract(append(exempt, k.faultModel.restoreObstacles)...).reachesSettleTimeout() {
+	if waiting.subtract(append(exempt, k.faultModel.deadlineResets)...).reachesSettleTimeout() {
 		return false
 	}
 	k.findings.countExemption(exemptLateRestore)
 	return true
 }
 
-// findStoreObstacles returns r.quorumLosses, unless fault hit a node and all clients had a link to one standby
+// findStoreResets returns r.quorumLosses, unless fault hit a node and all clients had a link to one standby
 // that kept working. Their media needs no store then.
-func (m *faultModel) findStoreObstacles(fault history.Fault, clients ...*client) intervalSet {
+func (m *faultModel) findStoreResets(fault history.Fault, clients ...*client) intervalSet {
 	if fault.Node == "" || len(m.quorumLosses) == 0 {
 		return m.quorumLosses
 	}
@@ -86,7 +86,7 @@ func (k *restoreChecker) missesReconnectTimeout(c *client, fault history.Fault, 
 // checkResumeDeadline checks the time until a replica served c, and the time until an owner did.
 func (k *restoreChecker) checkResumeDeadline(c *client, fault history.Fault, recovered recovery) {
 	start := getRestoreStart(fault)
-	if k.missesReconnectTimeout(c, fault, recovered.resumed) || !k.checkRestoreDeadline(fault, recovered.resumed, c.offline, k.faultModel.findStoreObstacles(fault, c)) {
+	if k.missesReconnectTimeout(c, fault, recovered.resumed) || !k.checkRestoreDeadline(fault, recovered.resumed, c.offline, k.faultModel.findStoreResets(fault, c)) {
 		k.findings.reportViolation(checkMediaRestored, c, evidence{recovered.getEvidence(c)},
 			"the session was served again only %v after %s at %v", recovered.resumed-start, fault.Action, fault.Start)
 	} else if recovered.attached > recovered.resumed && recovered.attached < c.end && !k.checkRestoreDeadline(fault, recovered.attached, c.offline, k.faultModel.quorumLosses) {
@@ -101,7 +101,7 @@ func (k *restoreChecker) checkStreamDeadline(s *stream, subscription subscriptio
 	idle := interval{0, never}.subtract(s.track.sending)
 	// checkSession reports an end that never resumed.
 	restored = min(restored, c.findOutageStart(never), s.track.publisher.findOutageStart(never))
-	if k.checkRestoreDeadline(fault, restored, c.offline, s.track.publisher.offline, s.findJustifiedPauses(), s.withheld, unsubscribed, idle, k.faultModel.findStoreObstacles(fault, c, s.track.publisher)) {
+	if k.checkRestoreDeadline(fault, restored, c.offline, s.track.publisher.offline, s.findJustifiedPauses(), s.withheld, unsubscribed, idle, k.faultModel.findStoreResets(fault, c, s.track.publisher)) {
 		return
 	}
 	c.unrecovered = c.unrecovered || restored >= k.room.quiet.end

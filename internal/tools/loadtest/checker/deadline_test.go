@@ -89,6 +89,6 @@ func TestNoRestoreIsDueWhileEveryNodeHasAFault(t *testing.T) {
 	r := &room{run: &history.Run{Settings: history.Settings{NodeCount: 2}}, faults: []history.Fault{
 		{Node: "node-0", Start: 1, End: 20}, {Node: "node-1", Start: 5, End: 30},
 	}}
-	obstacles, _ := (&faultModel{room: r}).findRestoreObstacles()
-	assert.Equal(t, intervalSet{{1, 1}, {5, 20}}, obstacles)
+	resets, _ := (&faultModel{room: r}).findDeadlineResets()
+	assert.Equal(t, intervalSet{{1, 1}, {5, 20}}, resets)
 }

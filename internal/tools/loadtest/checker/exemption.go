@@ -14,7 +14,7 @@ const (
 	exemptQuietPause        Exemption = "pause throughout the quiet period"
 	exemptLateRestore       Exemption = "restore delayed by another fault or a pause"
 	exemptLateCollision     Exemption = "collision delayed by an outage"
-	exemptPresence          Exemption = "absence without a stable owner or a witness"
+	exemptPresence          Exemption = "absence without a stable owner or another client"
 	exemptLateExpiry        Exemption = "expiry without a stable owner"
 )
 

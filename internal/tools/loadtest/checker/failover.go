@@ -8,7 +8,7 @@ import (
 )
 
 // A failover is the time in which the standby must forward because the owner has crashed while the store has no quorum.
-// Neither those two faults nor anything that an SDK reports excuses a gap in it.
+// Neither those two faults nor anything that an SDK reports exempts a gap in it.
 
 // isGapInFailover reports whether missing has audio of a failover, or all video of one that lasts observationMargin.
 func (k *packetChecker) isGapInFailover(s *stream, missing gap) bool {

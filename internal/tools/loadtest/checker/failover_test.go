@@ -10,7 +10,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-func TestReportedOutageExcusesNoGapInAFailover(t *testing.T) {
+func TestReportedOutageExemptsNoGapInAFailover(t *testing.T) {
 	invalidHistory{checks: []int{8}, detail: "of track microphone", build: func(b *builder) {
 		b.crashInStoreOutage(func() {
 			b.activateAll()

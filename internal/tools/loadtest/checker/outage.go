@@ -12,9 +12,9 @@ type faultModel struct {
 	room *room
 	// unstable is when the owner may have been unable to commit.
 	unstable intervalSet
-	// restoreObstacles are the periods after which the deadline of a restore starts again. quorumLosses are
+	// deadlineResets are the periods after which the deadline of a restore starts again. quorumLosses are
 	// such periods too, unless the restore needs no store.
-	restoreObstacles, quorumLosses intervalSet
+	deadlineResets, quorumLosses intervalSet
 	// losslessHandovers are the periods whose outages permit no packet loss.
 	losslessHandovers []interval
 	// recordOwners sets these: the first welcomed connection of each epoch, and the changes of owner, each with its recovery time.
@@ -31,7 +31,7 @@ func newFaultModel(r *room, countExemption func(Exemption)) *faultModel {
 		}
 	}
 	m.unstable = m.findUnstablePeriods()
-	m.restoreObstacles, m.quorumLosses = m.findRestoreObstacles()
+	m.deadlineResets, m.quorumLosses = m.findDeadlineResets()
 	m.losslessHandovers = m.findLosslessHandovers(countExemption)
 	return m
 }
@@ -268,20 +268,20 @@ func (m *faultModel) findAbsences(c *client) intervalSet {
 	return mergeIntervals(absences...).intersect(interval{c.attachments[0].attached.Time, m.room.audit.Time})
 }
 
-// hasLastingWitness reports whether another client of the same log was in the room from before the end of c until the given time.
-func (c *client) hasLastingWitness(until history.Time) bool {
+// hasOtherClientUntil reports whether another client of the same log was in the room from before the end of c until the given time.
+func (c *client) hasOtherClientUntil(until history.Time) bool {
 	return slices.ContainsFunc(c.log.clients, func(other *client) bool {
 		return other != c && other.getLifetime().contains(interval{c.findOutageStart(c.end), until}) && !other.outages.contains(interval{until, until})
 	})
 }
 
-// hasWitness reports whether another client of the same log was connected throughout period.
-func (c *client) hasWitness(period interval) bool {
-	return c.hasWitnessSince(period.start, period)
+// hasOtherClient reports whether another client of the same log was connected throughout period.
+func (c *client) hasOtherClient(period interval) bool {
+	return c.hasOtherClientSince(period.start, period)
 }
 
-// hasWitnessSince is hasWitness for a client that had joined by the earlier time since.
-func (c *client) hasWitnessSince(since history.Time, period interval) bool {
+// hasOtherClientSince is hasOtherClient for a client that had joined by the earlier time since.
+func (c *client) hasOtherClientSince(since history.Time, period interval) bool {
 	return slices.ContainsFunc(c.log.clients, func(other *client) bool {
 		return other != c && other.getLifetime().contains(interval{since, period.end}) && !other.outages.overlaps(period)
 	})

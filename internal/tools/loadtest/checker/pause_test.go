@@ -62,18 +62,18 @@ func TestPausedPacketsAndExemptionsAreCounted(t *testing.T) {
 }
 
 func TestPauseMayOutlastOnlyALimitOfTheNodesLink(t *testing.T) {
-	for action, isExcused := range map[string]bool{history.LimitNodeLink: true, history.StarveNode: false} {
+	for action, isExempt := range map[string]bool{history.LimitNodeLink: true, history.StarveNode: false} {
 		b := newBuilder(t)
 		carol := b.joinWithDownlink(largeLinkKbps)
 		endFault := b.recorder.StartFault(history.Fault{Action: action, Node: b.node.Name})
 		b.advance(time.Second)
 		endFault()
 		carol.pauseTrack("camera", 2*lossyPauseAllowance)
-		assert.Equal(t, isExcused, len(b.finishRun().Violations) == 0, action)
+		assert.Equal(t, isExempt, len(b.finishRun().Violations) == 0, action)
 	}
 }
 
-func TestAnnouncedPauseExcusesMissingVideo(t *testing.T) {
+func TestAnnouncedPauseExemptsMissingVideo(t *testing.T) {
 	for name, build := range map[string]func(b *builder){
 		"within the allowance after a delay": func(b *builder) {
 			b.advance(baselineLead)
@@ -244,7 +244,7 @@ func TestPauseDoesNotHideDefects(t *testing.T) {
 	}
 }
 
-func TestShortPauseOnALossyLinkDoesNotExcuseTheQuietPeriod(t *testing.T) {
+func TestShortPauseOnALossyLinkDoesNotExemptTheQuietPeriod(t *testing.T) {
 	r := &room{quiet: interval{10 * time.Second, 15 * time.Second}}
 	s := &stream{subscriber: &client{ClientInfo: history.ClientInfo{Lossy: true}, congested: intervalSet{{0, never}}}, track: &track{publisher: &client{}}}
 	for pauseEnd, expected := range map[history.Time]bool{13 * time.Second: false, 14500 * time.Millisecond: true} {
@@ -253,7 +253,7 @@ func TestShortPauseOnALossyLinkDoesNotExcuseTheQuietPeriod(t *testing.T) {
 	}
 }
 
-func TestPauseWithinALosslessHandoverExcusesOnlyItsTrack(t *testing.T) {
+func TestPauseWithinALosslessHandoverExemptsOnlyItsTrack(t *testing.T) {
 	for pausedTrackID, expectedViolationCount := range map[string]int{"camera": 0, "screen": 1} {
 		b := newBuilder(t)
 		b.recorder.StartFault(history.Fault{Action: history.RestartNode, Node: b.node.Name})

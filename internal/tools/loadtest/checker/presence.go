@@ -33,14 +33,14 @@ func (k *presenceChecker) checkPresence(c *client) {
 	}
 	for _, absence := range k.faultModel.findAbsences(c) {
 		stable, found := absence.subtract(k.faultModel.unstable).findLasting(settleTimeout)
-		witnessed, due := stable, interval{absence.start, stable.end}
+		observable, due := stable, interval{absence.start, stable.end}
 		// A new owner, or a store that has returned, needs its recovery time first.
 		if recovered, isRecovered := stable.subtract(k.faultModel.unstable.expand(settleTimeout)).findLasting(settleTimeout); isRecovered {
-			witnessed = interval{recovered.start, recovered.start + settleTimeout}
-			due = interval{witnessed.end, witnessed.end}
+			observable = interval{recovered.start, recovered.start + settleTimeout}
+			due = interval{observable.end, observable.end}
 		}
-		// The witness must be in the room from before the absence, or the event may be missing from the log.
-		if !found || !c.hasWitnessSince(c.findOutageStart(absence.start), witnessed) {
+		// The other client must be in the room from before the absence, or the event may be missing from the log.
+		if !found || !c.hasOtherClientSince(c.findOutageStart(absence.start), observable) {
 			if absence.duration() >= settleTimeout {
 				k.findings.countExemption(exemptPresence)
 			}
@@ -66,7 +66,7 @@ func (c *client) findOutageStart(at history.Time) history.Time {
 }
 
 // checkPresenceCleared checks the period for which entry showed c as reconnecting. The observer's
-// join proves that the owner could commit in the end, so no fault excuses a period without an end.
+// join proves that the owner could commit in the end, so no fault exempts a period without an end.
 func (k *presenceChecker) checkPresenceCleared(c *client, entry *logEntry, period interval) {
 	k.findings.countCase(checkPresence)
 	unstable := k.faultModel.unstable
@@ -84,10 +84,10 @@ func (k *presenceChecker) checkPresenceCause(c *client, entry *logEntry) {
 	if c.Lossy || getTime(c.departure) < entry.seen.Time {
 		return
 	}
-	// The event may have committed before any outage in which its witnesses could not see it.
+	// The event may have committed before any outage in which the other clients could not see it.
 	committed := interval{entry.seen.Time, entry.seen.Time}
-	if !c.hasWitness(committed.expand(observationMargin)) {
-		committed.start = c.findLastWitnessed(entry.seen.Time - observationMargin)
+	if !c.hasOtherClient(committed.expand(observationMargin)) {
+		committed.start = c.findLastObservableTime(entry.seen.Time - observationMargin)
 	}
 	causes := k.faultModel.findFaultPeriods(func(fault history.Fault) bool {
 		return fault.Client == c.number || fault.Client == 0 && !fault.IsHarmless
@@ -97,8 +97,8 @@ func (k *presenceChecker) checkPresenceCause(c *client, entry *logEntry) {
 	}
 }
 
-// findLastWitnessed returns the last time until limit at which another client of the same log was connected, or 0.
-func (c *client) findLastWitnessed(limit history.Time) (last history.Time) {
+// findLastObservableTime returns the last time until limit at which another client of the same log was connected, or 0.
+func (c *client) findLastObservableTime(limit history.Time) (last history.Time) {
 	for _, other := range c.log.clients {
 		for _, connected := range other.getLifetime().intersect(interval{0, limit}).subtract(other.outages) {
 			if other != c {

@@ -35,7 +35,7 @@ func (m *member) selectAudio(trackIDs []string) {
 	m.advance(2 * settleTimeout)
 }
 
-func TestSelectionExcusesOnlyTheTracksThatItOmits(t *testing.T) {
+func TestSelectionExemptsOnlyTheTracksThatItOmits(t *testing.T) {
 	for expectedMessage, build := range map[string]func(b *builder, ids []string){
 		"": func(b *builder, ids []string) {
 			b.bob.selectAudio(ids[:12])

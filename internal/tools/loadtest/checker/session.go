@@ -171,7 +171,7 @@ func (k *sessionChecker) checkEndReason(c *client) {
 	}
 	if end == nil {
 		// checkSessionEnd reports a session that ended without a leave.
-		if getTime(c.departure) <= c.ended.Time && c.ended.Time < k.room.quiet.start && c.hasLastingWitness(k.room.quiet.end) {
+		if getTime(c.departure) <= c.ended.Time && c.ended.Time < k.room.quiet.start && c.hasOtherClientUntil(k.room.quiet.end) {
 			k.findings.reportViolation(checkOutcomes, c, evidence{c.ended}, "the SDK ended the session with %s, but no event ended it", code)
 		}
 		return
@@ -198,7 +198,7 @@ func (k *sessionChecker) checkExpiryDeadline(c *client, absence interval) {
 	if end != nil && end.seen.Time <= period.end {
 		return
 	}
-	if proof := k.findLiveSession(c, period); proof != nil || c.hasWitness(period) && (end != nil || c.isIn(k.room.audit.Audit.Participants)) {
+	if proof := k.findLiveSession(c, period); proof != nil || c.hasOtherClient(period) && (end != nil || c.isIn(k.room.audit.Audit.Participants)) {
 		k.findings.reportViolation(checkExpiry, c, evidence{c.getLastAttachment().welcome, c.closed, proof},
 			"the session was absent from %v and had not expired %v later", period.start, limit)
 	}

@@ -26,7 +26,7 @@ func TestOnlyTheLossOfAMajorityIsAQuorumLoss(t *testing.T) {
 		5: {{0, 0}, {20 * time.Second, 20 * time.Second}},
 	} {
 		r := &room{run: &history.Run{Settings: history.Settings{StoreMemberCount: memberCount}}, faults: faults}
-		_, quorumLosses := (&faultModel{room: r}).findRestoreObstacles()
+		_, quorumLosses := (&faultModel{room: r}).findDeadlineResets()
 		assert.Equal(t, expected, quorumLosses, "%d members", memberCount)
 	}
 }

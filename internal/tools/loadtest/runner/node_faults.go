@@ -16,11 +16,11 @@ const handoverTail = 2 * time.Second
 
 // applyToNode resolves selector, which is as scenario.Event.Node, and runs action on that node.
 func (i *injection) applyToNode(selector int, action func(index int, startFault faultStarter) error) error {
-	census, err := i.workers.CountParticipants(i.recovery)
+	participantCounts, err := i.workers.CountParticipants(i.recovery)
 	if err != nil {
 		return err
 	}
-	index, counts := selector, i.cluster.orderByNode(census.Present)
+	index, counts := selector, i.cluster.orderByNode(participantCounts.Present)
 	switch selector {
 	case scenario.BusiestNode:
 		index = slices.Index(counts, slices.Max(counts))

@@ -43,27 +43,27 @@ func (t *timeline) printStatusPeriodically() error {
 	previousCount, previousTime := t.workers.Shared.CountPackets(), time.Now()
 	for wait.For(t.phase, max(minStatusInterval, t.scenario.Duration/maxStatusLines)) {
 		count, now := t.workers.Shared.CountPackets(), time.Now()
-		census, err := t.workers.CountParticipants(t.recovery)
+		participantCounts, err := t.workers.CountParticipants(t.recovery)
 		if err != nil {
 			return err
 		}
-		t.progress.printf("    %s, %.0f packets/s", t.describeConnections(census), float64(count-previousCount)/now.Sub(previousTime).Seconds())
+		t.progress.printf("    %s, %.0f packets/s", t.describeConnections(participantCounts), float64(count-previousCount)/now.Sub(previousTime).Seconds())
 		previousCount, previousTime = count, now
 	}
 	return nil
 }
 
-func (r *run) describeConnections(census worker.Census) string {
+func (r *run) describeConnections(participantCounts worker.ParticipantCounts) string {
 	presentCount, connectedCount := 0, 0
-	for node, count := range census.Present {
+	for node, count := range participantCounts.Present {
 		presentCount += count
-		connectedCount += census.Connected[node]
+		connectedCount += participantCounts.Connected[node]
 	}
-	counts := r.cluster.orderByNode(census.Connected)
+	counts := r.cluster.orderByNode(participantCounts.Connected)
 	if r.options.Remote != nil {
-		for _, node := range slices.Sorted(maps.Keys(census.Connected)) {
+		for _, node := range slices.Sorted(maps.Keys(participantCounts.Connected)) {
 			if node != "" {
-				counts = append(counts, census.Connected[node])
+				counts = append(counts, participantCounts.Connected[node])
 			}
 		}
 	}

@@ -71,9 +71,9 @@ func (s *clusterSampler) takeSample(offset time.Duration) (report.ClusterSample,
 			ProcessSample: sampleProcess(member.Process), DatabaseBytes: databaseBytes, DiskBytes: diskBytes,
 		})
 	}
-	census, err := s.workers.CountParticipants(s.recovery)
-	for node, count := range census.Present {
-		sample.Disconnected += count - census.Connected[node]
+	participantCounts, err := s.workers.CountParticipants(s.recovery)
+	for node, count := range participantCounts.Present {
+		sample.Disconnected += count - participantCounts.Connected[node]
 	}
 	requests.Wait()
 	s.totals.addScrapes(scrapes, &sample)

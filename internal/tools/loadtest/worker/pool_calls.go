@@ -90,14 +90,14 @@ func (p *Pool) FinishHistory(ctx context.Context) ([]history.Part, error) {
 	return callAll[history.Part](ctx, p, "FinishHistory", none{})
 }
 
-// CountParticipants returns the current Census.
-func (p *Pool) CountParticipants(ctx context.Context) (Census, error) {
-	results, err := callAll[Census](ctx, p, "CountParticipants", none{})
-	total := newCensus()
-	for _, census := range results {
-		for node, count := range census.Present {
+// CountParticipants returns the current ParticipantCounts.
+func (p *Pool) CountParticipants(ctx context.Context) (ParticipantCounts, error) {
+	results, err := callAll[ParticipantCounts](ctx, p, "CountParticipants", none{})
+	total := newParticipantCounts()
+	for _, participantCounts := range results {
+		for node, count := range participantCounts.Present {
 			total.Present[node] += count
-			total.Connected[node] += census.Connected[node]
+			total.Connected[node] += participantCounts.Connected[node]
 		}
 	}
 	return total, err

@@ -12,23 +12,23 @@ import (
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/participant"
 )
 
-// Census counts the participants that are in a room or joining one.
-type Census struct {
+// ParticipantCounts counts the participants that are in a room or joining one.
+type ParticipantCounts struct {
 	// Present and Connected are keyed by the name of the node that sent the last welcome, if any.
 	Present, Connected map[string]int
 }
 
-func newCensus() Census {
-	return Census{Present: map[string]int{}, Connected: map[string]int{}}
+func newParticipantCounts() ParticipantCounts {
+	return ParticipantCounts{Present: map[string]int{}, Connected: map[string]int{}}
 }
 
-func (s *service) CountParticipants(_ none, census *Census) error {
-	*census = newCensus()
+func (s *service) CountParticipants(_ none, participantCounts *ParticipantCounts) error {
+	*participantCounts = newParticipantCounts()
 	for _, p := range s.participants {
 		if status := p.GetStatus(); status.IsPresent() {
-			census.Present[status.Node]++
+			participantCounts.Present[status.Node]++
 			if status.IsConnected {
-				census.Connected[status.Node]++
+				participantCounts.Connected[status.Node]++
 			}
 		}
 	}

@@ -6,12 +6,12 @@ import (
 	"slices"
 )
 
-// world is one transport with its replicas, the store's epoch and the messages in flight. A message stays in flight after
+// system is one transport with its replicas, the store's epoch and the messages in flight. A message stays in flight after
 // its delivery, so it may arrive late, repeatedly or never. A pause or a partition is a series of actions that omits some.
-type world struct {
+type system struct {
 	layout   *layout
 	unit     uint64
-	flaw     flaw
+	defect   defect
 	audit    audit
 	replicas []replica
 	epoch    int64
@@ -29,14 +29,14 @@ type world struct {
 	onSend func(datagram)
 }
 
-// replica is the process at one address. It is a standby, a holder, or both if a flaw keeps its standby.
+// replica is the process at one address. It is a standby, a holder, or both if a defect keeps its standby.
 type replica struct {
 	id                      int
 	standby                 *Standby[int]
 	holder                  *Holder[int]
 	epoch                   int64
 	feedbackSSRC, rtcpIndex uint32
-	// grantorAddress and standbyAddress are indexes of world.replicas.
+	// grantorAddress and standbyAddress are indexes of system.replicas.
 	grantorAddress, standbyAddress int
 	// deliveredNumbers bound the loss: see mayLosePacket.
 	deliveredNumbers map[uint32]uint64
@@ -73,21 +73,21 @@ type message struct {
 	datagram    datagram
 }
 
-func newWorld(unit, windowSize uint64, f flaw) *world {
-	w := &world{layout: newLayout(unit), unit: unit, flaw: f, epoch: 1, lastID: 1, highestOffsets: map[uint32]uint64{}}
-	f.changeLayout(w.layout, unit)
-	w.audit = newAudit(receiverModel{rollover: w.layout.rollover, windowSize: windowSize})
-	w.audit.filtersByIndex = f == filtersDuplicatesByIndex
+func newSystem(unit, windowSize uint64, f defect) *system {
+	sys := &system{layout: newLayout(unit), unit: unit, defect: f, epoch: 1, lastID: 1, highestOffsets: map[uint32]uint64{}}
+	f.changeLayout(sys.layout, unit)
+	sys.audit = newAudit(receiverModel{rollover: sys.layout.rollover, windowSize: windowSize})
+	sys.audit.filtersByIndex = f == filtersDuplicatesByIndex
 	holder := NewHolder[int](0xFFFF0000)
-	holder.layout = w.layout
-	w.replicas = []replica{{id: 1, holder: holder, epoch: 1, deliveredNumbers: map[uint32]uint64{}}}
-	w.replicas[0].feedbackSSRC, _ = holder.AllocateSSRC()
-	return w
+	holder.layout = sys.layout
+	sys.replicas = []replica{{id: 1, holder: holder, epoch: 1, deliveredNumbers: map[uint32]uint64{}}}
+	sys.replicas[0].feedbackSSRC, _ = holder.AllocateSSRC()
+	return sys
 }
 
-func (w *world) clone() *world {
-	c := *w
-	c.audit, c.replicas, c.messages, c.highestOffsets = w.audit.clone(), slices.Clone(w.replicas), slices.Clone(w.messages), maps.Clone(w.highestOffsets)
+func (sys *system) clone() *system {
+	c := *sys
+	c.audit, c.replicas, c.messages, c.highestOffsets = sys.audit.clone(), slices.Clone(sys.replicas), slices.Clone(sys.messages), maps.Clone(sys.highestOffsets)
 	for i := range c.replicas {
 		r := &c.replicas[i]
 		r.deliveredNumbers = maps.Clone(r.deliveredNumbers)
@@ -112,60 +112,60 @@ func (m message) withoutUpdate() message {
 	return m
 }
 
-func (w *world) sendMessage(m message) {
-	if !slices.ContainsFunc(w.messages, func(other message) bool { return other.withoutUpdate() == m.withoutUpdate() }) {
-		w.messages = append(w.messages, m)
+func (sys *system) sendMessage(m message) {
+	if !slices.ContainsFunc(sys.messages, func(other message) bool { return other.withoutUpdate() == m.withoutUpdate() }) {
+		sys.messages = append(sys.messages, m)
 	}
 }
 
 // startStandby puts a new replica at address, which may be that of a crashed one or the next unused one.
-func (w *world) startStandby(address, grantorAddress int) {
-	w.lastID++
-	token := Token{byte(w.lastID), byte(w.lastID >> 8)}
-	if w.flaw == identifiesStandbyByNode {
+func (sys *system) startStandby(address, grantorAddress int) {
+	sys.lastID++
+	token := Token{byte(sys.lastID), byte(sys.lastID >> 8)}
+	if sys.defect == identifiesStandbyByNode {
 		token = Token{byte(address)}
 	}
-	if address == len(w.replicas) {
-		w.replicas = append(w.replicas, replica{})
+	if address == len(sys.replicas) {
+		sys.replicas = append(sys.replicas, replica{})
 	}
-	w.replicas[address] = replica{id: w.lastID, standby: NewStandby[int](token), grantorAddress: grantorAddress, deliveredNumbers: map[uint32]uint64{}}
-	w.replicas[address].standby.layout = w.layout
+	sys.replicas[address] = replica{id: sys.lastID, standby: NewStandby[int](token), grantorAddress: grantorAddress, deliveredNumbers: map[uint32]uint64{}}
+	sys.replicas[address].standby.layout = sys.layout
 }
 
-func (w *world) openGrant(address, standbyAddress int) {
-	if w.replicas[address].holder.role != remainderOwner {
+func (sys *system) openGrant(address, standbyAddress int) {
+	if sys.replicas[address].holder.role != remainderOwner {
 		return
 	}
-	w.startStandby(standbyAddress, address)
-	r := &w.replicas[address]
+	sys.startStandby(standbyAddress, address)
+	r := &sys.replicas[address]
 	r.standbyAddress = standbyAddress
-	if w.flaw == grantsUnconfirmedStreams {
+	if sys.defect == grantsUnconfirmedStreams {
 		for _, stream := range r.holder.streams {
 			stream.reservations = nil
 		}
 	}
-	if err := r.holder.OpenGrant(w.replicas[standbyAddress].standby.token, r.epoch); err != nil {
+	if err := r.holder.OpenGrant(sys.replicas[standbyAddress].standby.token, r.epoch); err != nil {
 		panic(err)
 	}
-	w.sendUpdate(address)
+	sys.sendUpdate(address)
 }
 
-func (w *world) sendUpdate(address int) {
-	r := &w.replicas[address]
+func (sys *system) sendUpdate(address int) {
+	r := &sys.replicas[address]
 	update, isNeeded := r.holder.GetUpdate()
 	if !isNeeded {
 		return
 	}
-	w.sendMessage(message{kind: updateMessage, address: r.standbyAddress, update: &update, acknowledgement: Acknowledgement{update.Grant, update.Sequence}})
-	if w.flaw == changesMappingAfterDelay {
+	sys.sendMessage(message{kind: updateMessage, address: r.standbyAddress, update: &update, acknowledgement: Acknowledgement{update.Grant, update.Sequence}})
+	if sys.defect == changesMappingAfterDelay {
 		for _, stream := range r.holder.streams {
 			stream.acknowledged.Pin = stream.proposed.Pin
 		}
 	}
 }
 
-func (w *world) activateStandby(address int) error {
-	r := &w.replicas[address]
+func (sys *system) activateStandby(address int) error {
+	r := &sys.replicas[address]
 	if r.holder != nil {
 		return nil
 	}
@@ -177,66 +177,66 @@ func (w *world) activateStandby(address int) error {
 	for _, stream := range r.holder.streams {
 		r.deliveredNumbers[stream.ssrc] = r.standby.checkpoints[stream.ssrc].Base
 	}
-	w.applyActivationFlaw(r)
-	return w.sendRTCP(address)
+	sys.applyActivationDefect(r)
+	return sys.sendRTCP(address)
 }
 
-func (w *world) releaseStandby(address int) {
-	r := &w.replicas[address]
+func (sys *system) releaseStandby(address int) {
+	r := &sys.replicas[address]
 	if release, isReleased := r.standby.Release(); isReleased {
-		w.sendMessage(message{kind: releaseMessage, address: r.grantorAddress, release: release})
+		sys.sendMessage(message{kind: releaseMessage, address: r.grantorAddress, release: release})
 	}
 }
 
 // claimRoom is the store's compare-and-swap, which any replica may win at any time.
-func (w *world) claimRoom(address int) {
-	r := &w.replicas[address]
-	if w.flaw == takesRemainderAfterTimeout && r.holder != nil {
+func (sys *system) claimRoom(address int) {
+	r := &sys.replicas[address]
+	if sys.defect == takesRemainderAfterTimeout && r.holder != nil {
 		r.holder.ReceiveClaim(r.holder.grant.Epoch)
 		r.holder.ReceiveVote(r.holder.GetBallot())
 	}
-	w.sendMessage(message{kind: claimMessage, address: address, recipientID: r.id, previousEpoch: w.epoch})
-	w.epoch++
+	sys.sendMessage(message{kind: claimMessage, address: address, recipientID: r.id, previousEpoch: sys.epoch})
+	sys.epoch++
 }
 
 // restoreStore rolls the store back to the epoch of the grant at address. No replica notices that.
-func (w *world) restoreStore(address int) {
-	w.epoch = min(w.epoch, max(w.replicas[address].holder.grant.Epoch, 1))
+func (sys *system) restoreStore(address int) {
+	sys.epoch = min(sys.epoch, max(sys.replicas[address].holder.grant.Epoch, 1))
 }
 
-func (w *world) sendBallot(address int) {
-	r := &w.replicas[address]
-	if w.flaw == trustsRestoredStore {
+func (sys *system) sendBallot(address int) {
+	r := &sys.replicas[address]
+	if sys.defect == trustsRestoredStore {
 		r.holder.ReceiveVote(r.holder.GetBallot())
-	} else if w.challengeWindows != nil {
-		w.sendChallenge(address)
+	} else if sys.challengeWindows != nil {
+		sys.sendChallenge(address)
 	} else if ballot := r.holder.GetBallot(); ballot != 0 {
-		w.sendMessage(message{kind: ballotMessage, address: address, recipientID: r.id, ballot: ballot})
+		sys.sendMessage(message{kind: ballotMessage, address: address, recipientID: r.id, ballot: ballot})
 	}
 }
 
-func (w *world) sendReport(address int, ssrc uint32) {
-	if receiver := w.audit.receivers[ssrc]; receiver.hasMedia {
-		w.sendMessage(message{kind: reportMessage, address: address, datagram: datagram{ssrc: ssrc}, report: Report{receiver.newestIndex, receiver.highestNumber}})
+func (sys *system) sendReport(address int, ssrc uint32) {
+	if receiver := sys.audit.receivers[ssrc]; receiver.hasMedia {
+		sys.sendMessage(message{kind: reportMessage, address: address, datagram: datagram{ssrc: ssrc}, report: Report{receiver.newestIndex, receiver.highestNumber}})
 	}
 }
 
-func (w *world) deliverMessage(m message) error {
-	r := &w.replicas[m.address]
+func (sys *system) deliverMessage(m message) error {
+	r := &sys.replicas[m.address]
 	switch {
 	case m.kind == datagramMessage:
-		_, err := w.audit.receiveDatagram(m.datagram)
+		_, err := sys.audit.receiveDatagram(m.datagram)
 		return err
 	case m.kind == ballotMessage:
-		if w.acceptsEveryBallot || AcceptsBallot(w.lastBallot, m.ballot) || w.flaw == acceptsAnyHigherBallot && m.ballot > w.lastBallot {
-			w.lastBallot, m.kind = m.ballot, voteMessage
-			w.sendMessage(m)
+		if sys.acceptsEveryBallot || AcceptsBallot(sys.lastBallot, m.ballot) || sys.defect == acceptsAnyHigherBallot && m.ballot > sys.lastBallot {
+			sys.lastBallot, m.kind = m.ballot, voteMessage
+			sys.sendMessage(m)
 		}
 	case m.kind == challengeMessage:
-		return w.receiveChallenge(m)
+		return sys.receiveChallenge(m)
 	case m.kind == updateMessage && r.standby != nil:
 		if acknowledgement, isAccepted := r.standby.ReceiveUpdate(*m.update); isAccepted {
-			w.sendMessage(message{kind: acknowledgementMessage, address: r.grantorAddress, acknowledgement: acknowledgement})
+			sys.sendMessage(message{kind: acknowledgementMessage, address: r.grantorAddress, acknowledgement: acknowledgement})
 		}
 	case r.holder == nil:
 	case m.kind == acknowledgementMessage:
@@ -244,38 +244,38 @@ func (w *world) deliverMessage(m message) error {
 	case m.kind == releaseMessage:
 		r.holder.ReceiveRelease(m.release)
 	case m.kind == claimMessage && m.recipientID == r.id:
-		if w.flaw == reversesTakeoverWithoutAdvance && r.holder.role == grantor && r.holder.grant.Epoch == m.previousEpoch {
+		if sys.defect == reversesTakeoverWithoutAdvance && r.holder.role == grantor && r.holder.grant.Epoch == m.previousEpoch {
 			r.holder.closeGrant((*Stream[int]).takeRemainder)
 		}
 		r.holder.ReceiveClaim(m.previousEpoch)
 		r.epoch = max(r.epoch, m.previousEpoch+1)
-		w.sendBallot(m.address)
+		sys.sendBallot(m.address)
 	case m.kind == voteMessage && m.recipientID == r.id:
 		r.holder.ReceiveVote(m.ballot)
 	case m.kind == echoMessage:
-		w.receiveEcho(m)
+		sys.receiveEcho(m)
 	case m.kind == reportMessage && r.holder.FindStream(m.datagram.ssrc) != nil:
 		r.holder.FindStream(m.datagram.ssrc).ReceiveReport(m.report)
 	}
 	return nil
 }
 
-func (w *world) sendRTCP(address int) error {
-	r := &w.replicas[address]
+func (sys *system) sendRTCP(address int) error {
+	r := &sys.replicas[address]
 	r.rtcpIndex++
-	return w.audit.recordEncryption(datagram{ssrc: r.feedbackSSRC, index: uint64(r.rtcpIndex), isRTCP: true, sender: r.id})
+	return sys.audit.recordEncryption(datagram{ssrc: r.feedbackSSRC, index: uint64(r.rtcpIndex), isRTCP: true, sender: r.id})
 }
 
 // mayLosePacket keeps a receiver within 3 units, which are 6,144 packets on the wire, of its sender. A longer loss can
 // stall a stream with a single sender too.
-func (w *world) mayLosePacket(r *replica, ssrc uint32, number uint64) bool {
-	return number <= r.deliveredNumbers[ssrc]+3*w.unit
+func (sys *system) mayLosePacket(r *replica, ssrc uint32, number uint64) bool {
+	return number <= r.deliveredNumbers[ssrc]+3*sys.unit
 }
 
 // sendPacket sends the lowest usable number from minNumber on, behind the stream's advance packets. The datagrams for which
 // isDelayed holds stay in flight. It returns false if the stream has no usable number.
-func (w *world) sendPacket(address int, stream *Stream[int], minNumber uint64, mapping int, isDelayed func() bool) (isSent bool, err error) {
-	r := &w.replicas[address]
+func (sys *system) sendPacket(address int, stream *Stream[int], minNumber uint64, mapping int, isDelayed func() bool) (isSent bool, err error) {
+	r := &sys.replicas[address]
 	number, found := stream.FindUsableNumber(minNumber, mapping)
 	isNew := number >= stream.nextNumber
 	if minNumber != number && stream.ExtendRun(minNumber, mapping) {
@@ -290,13 +290,13 @@ func (w *world) sendPacket(address int, stream *Stream[int], minNumber uint64, m
 	} else if !found {
 		return false, nil
 	}
-	return true, w.sendFlight(r, stream, index, content{mapping: mapping, number: number}, isNew, isDelayed)
+	return true, sys.sendFlight(r, stream, index, content{mapping: mapping, number: number}, isNew, isDelayed)
 }
 
-func (w *world) sendFlight(r *replica, stream *Stream[int], index uint64, packet content, isNew bool, isDelayed func() bool) (err error) {
+func (sys *system) sendFlight(r *replica, stream *Stream[int], index uint64, packet content, isNew bool, isDelayed func() bool) (err error) {
 	number, mapping := packet.number, packet.mapping
-	if w.onSend != nil {
-		w.onSend(datagram{ssrc: stream.ssrc, sender: r.id, content: packet})
+	if sys.onSend != nil {
+		sys.onSend(datagram{ssrc: stream.ssrc, sender: r.id, content: packet})
 	}
 	var flight []datagram
 	for _, advanceIndex := range stream.AdvanceIndexes() {
@@ -306,27 +306,27 @@ func (w *world) sendFlight(r *replica, stream *Stream[int], index uint64, packet
 	if mapping == 0 {
 		media.author = r.id
 	}
-	if w.flaw == acceptsUplinkIndexTwice && !isNew {
+	if sys.defect == acceptsUplinkIndexTwice && !isNew {
 		media.author = -1
 	}
 	offset := index - number
-	w.highestOffsets[stream.ssrc] = max(w.highestOffsets[stream.ssrc], offset)
-	mustBeAccepted := isNew && (offset == w.highestOffsets[stream.ssrc] || stream.endNumber == unlimited)
+	sys.highestOffsets[stream.ssrc] = max(sys.highestOffsets[stream.ssrc], offset)
+	mustBeAccepted := isNew && (offset == sys.highestOffsets[stream.ssrc] || stream.endNumber == unlimited)
 	isAccepted := false
 	for _, d := range append(flight, media) {
-		if err := w.audit.recordEncryption(d); err != nil {
+		if err := sys.audit.recordEncryption(d); err != nil {
 			return err
 		}
-		if w.mayLosePacket(r, stream.ssrc, number) && isDelayed() {
-			w.sendMessage(message{kind: datagramMessage, datagram: d})
+		if sys.mayLosePacket(r, stream.ssrc, number) && isDelayed() {
+			sys.sendMessage(message{kind: datagramMessage, datagram: d})
 			mustBeAccepted, isAccepted = false, false
-		} else if isAccepted, err = w.audit.receiveDatagram(d); err != nil {
+		} else if isAccepted, err = sys.audit.receiveDatagram(d); err != nil {
 			return err
 		}
 	}
 	if isAccepted {
 		r.deliveredNumbers[stream.ssrc] = max(r.deliveredNumbers[stream.ssrc], number)
-	} else if mustBeAccepted && !w.audit.ignoresContents {
+	} else if mustBeAccepted && !sys.audit.ignoresContents {
 		return fmt.Errorf("%w: %+v", errStreamStalled, media)
 	}
 	return nil

@@ -32,8 +32,8 @@ type config struct {
 // peakConfig is the cluster that rsfu is designed for: 60 nodes, 6,000 rooms and 45,000 clients.
 var peakConfig = config{nodeCount: 60, regionRTT: 80 * time.Millisecond, roomScale: 1, slowdown: 3, seed: 1}
 
-// world is one simulated cluster with its clients.
-type world struct {
+// simulation is one simulated cluster with its clients.
+type simulation struct {
 	config
 	// faultTick is math.MaxInt until the fault starts.
 	tick, faultTick int
@@ -50,49 +50,49 @@ type world struct {
 	shards     []*shard
 }
 
-func newWorld(config config) *world {
-	w := &world{
+func newSimulation(config config) *simulation {
+	sim := &simulation{
 		config: config, faultTick: math.MaxInt, random: rand.New(rand.NewPCG(config.seed, 0)), actions: map[int][]func(){},
 		nodes: make([]*node, config.nodeCount), nodesByURL: map[string]*node{},
 	}
-	w.store = newStoreActor(w)
+	sim.store = newStoreActor(sim)
 	for index := range config.nodeCount {
-		startNode(w.addActor(), index)
+		startNode(sim.addActor(), index)
 	}
-	for _, home := range w.nodes {
-		w.shards = append(w.shards, newShard(w, home))
+	for _, home := range sim.nodes {
+		sim.shards = append(sim.shards, newShard(sim, home))
 	}
-	for _, a := range w.actors {
-		a.outboxes = [2][][]message{make([][]message, len(w.actors)), make([][]message, len(w.actors))}
+	for _, a := range sim.actors {
+		a.outboxes = [2][][]message{make([][]message, len(sim.actors)), make([][]message, len(sim.actors))}
 	}
-	return w
+	return sim
 }
 
-func (w *world) forkRandom() *rand.Rand   { return rand.New(rand.NewPCG(w.random.Uint64(), 0)) }
-func (w *world) getUptime() time.Duration { return toDuration(w.tick) }
-func (w *world) readClock() time.Time     { return wallClockStart.Add(w.getUptime()) }
+func (sim *simulation) forkRandom() *rand.Rand   { return rand.New(rand.NewPCG(sim.random.Uint64(), 0)) }
+func (sim *simulation) getUptime() time.Duration { return toDuration(sim.tick) }
+func (sim *simulation) readClock() time.Time     { return wallClockStart.Add(sim.getUptime()) }
 
 // isDue reports whether a timer with the given interval and a phase of offset ticks fires in this tick.
-func (w *world) isDue(interval time.Duration, offset int) bool {
-	return (w.tick+offset)%toTicks(interval) == 0
+func (sim *simulation) isDue(interval time.Duration, offset int) bool {
+	return (sim.tick+offset)%toTicks(interval) == 0
 }
 
-func (w *world) scheduleAction(delay time.Duration, run func()) {
-	tick := w.tick + toTicks(delay)
-	w.actions[tick] = append(w.actions[tick], run)
+func (sim *simulation) scheduleAction(delay time.Duration, run func()) {
+	tick := sim.tick + toTicks(delay)
+	sim.actions[tick] = append(sim.actions[tick], run)
 }
 
 // advanceClock runs the ticks of duration. Clients read the state of the nodes, so they run in a phase of their own.
-func (w *world) advanceClock(duration time.Duration) {
+func (sim *simulation) advanceClock(duration time.Duration) {
 	for range toTicks(duration) {
-		for index := 0; index < len(w.actions[w.tick]); index++ {
-			w.actions[w.tick][index]()
+		for index := 0; index < len(sim.actions[sim.tick]); index++ {
+			sim.actions[sim.tick][index]()
 		}
-		delete(w.actions, w.tick)
-		w.store.runTick()
-		runInParallel(w.nodes, (*node).runTick)
-		runInParallel(w.shards, (*shard).runTick)
-		w.tick++
+		delete(sim.actions, sim.tick)
+		sim.store.runTick()
+		runInParallel(sim.nodes, (*node).runTick)
+		runInParallel(sim.shards, (*shard).runTick)
+		sim.tick++
 	}
 }
 

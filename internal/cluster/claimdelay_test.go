@@ -41,8 +41,8 @@ func TestNodeThatHeldAHelloBeforeTheCrashSendsNoClaimToAStalledStore(t *testing.
 
 func TestNodeThatGetsAHelloAfterTheCrashClaimsAfterTheStandby(t *testing.T) {
 	for name, test := range map[string]struct {
-		sendHello         func(*fixture)
-		expectedHeadStart time.Duration
+		sendHello          func(*fixture)
+		expectedClaimDelay time.Duration
 	}{
 		"running standby":      {func(f *fixture) { f.sendResumeWithStandby(peerB.URL) }, 1500 * time.Millisecond},
 		"failed standby":       {func(f *fixture) { f.sendResumeWithStandby(peerC.URL) }, 0},
@@ -57,8 +57,8 @@ func TestNodeThatGetsAHelloAfterTheCrashClaimsAfterTheStandby(t *testing.T) {
 			f.setOwner(peerA, store.ClaimCreate)
 			f.probeOutcome = cluster.ProbeCrashed
 			f.stepAgent(cluster.NodeSuspected{Incarnation: peerC.Incarnation, HasCrashed: true})
-			if test.sendHello(f); test.expectedHeadStart > 0 {
-				f.advanceTime(test.expectedHeadStart - tick)
+			if test.sendHello(f); test.expectedClaimDelay > 0 {
+				f.advanceTime(test.expectedClaimDelay - tick)
 				f.requireNoClaim()
 				f.advanceTime(tick)
 			}
@@ -68,7 +68,7 @@ func TestNodeThatGetsAHelloAfterTheCrashClaimsAfterTheStandby(t *testing.T) {
 }
 
 // The sweep skips a room for which a Hello waits.
-func TestHeadStartEndsAlthoughAnOwnerWithoutTheStoreKeepsAnswering(t *testing.T) {
+func TestClaimDelayEndsAlthoughAnOwnerWithoutTheStoreKeepsAnswering(t *testing.T) {
 	for standbyURL, leaseAge := range map[string]time.Duration{peerB.URL: 5 * time.Second, "": 2 * time.Second} {
 		f := newFixture(t, peerA, peerB)
 		f.setOwner(peerA, store.ClaimCreate)
