@@ -302,7 +302,7 @@ These are sorted by file name. [Known issues](../docs/known-issues.md) lists wha
 - [Nodes compacted after 30 s despite a longer `--history-retention`](bugs/nodes-ignore-history-retention.md)
 - [The only survivor of three nodes stops forwarding in a store outage (open)](bugs/only-survivor-in-a-store-outage.md)
 - [A distant client caused one useless move](bugs/outdated-link-report-moves-room.md)
-- [Video is paused for about 4 s after a switch to a small, lossy link (open)](bugs/pause-after-a-lossy-switch.md)
+- [Video is paused for about 4 s after a switch to a small, lossy link](bugs/pause-after-a-lossy-switch.md)
 - [The browser SDK lost a pause that preceded its track's event](bugs/pause-before-track-event.md)
 - [A planned move took an earlier pause for late frames](bugs/pause-taken-for-late-frames.md)
 - [VP8 picture ids jumped across a pause](bugs/picture-id-jump.md)

@@ -1,7 +1,7 @@
 package forward
 
 import (
-	"math/rand/v2"
+	"math"
 	"testing"
 	"time"
 
@@ -66,28 +66,13 @@ func TestKnownIssueQuickReturnKeepsAStoppedAudioClock(t *testing.T) {
 	require.EqualValues(t, stoppedTicks, forwardAfterPause(t, 800*time.Millisecond, 3, stoppedTicks).timestamp)
 }
 
-// Retransmissions and parity occupy the new link, but have no feedback. Seed 11 is one of few that show the error.
+// At three times the capacity, repairs can lie between all packets that the link delivers.
 func TestKnownIssueLossySwitchLowersTheFirstLimit(t *testing.T) {
-	const bitrate = 700e3
-	measureFirstLimit := func(lossFraction float64) float64 {
-		room, random := newScreenRoom(t, 20e6, 16), rand.New(rand.NewPCG(11, 0))
-		subscriber := room.getSubscriber()
-		subscriber.session.UsesParity = true
-		room.hasAudio, room.interframeInterval = true, 15*time.Millisecond
-		room.isLost = func(uint16) bool { return random.Float64() < lossFraction }
-		room.runFor(2 * time.Second)
-
-		room.bitrate, room.downstream, room.needsKeyframe = bitrate, nil, true
-		subscriber.session.Estimator.Reset()
-		subscriber.resumeDownlinks(50 * time.Millisecond)
-		subscriber.downlinks[room.screenStream.SSRC].ProtectNextKeyframe()
-		for room.elapsed < 5*time.Second && !subscriber.session.Estimator.IsLimited() {
-			room.runStep()
-		}
-		return subscriber.session.Estimator.Limit()
+	lowestLimit := math.Inf(1)
+	for seed := range uint64(12) {
+		lowestLimit = min(lowestLimit, measureLimitAfterSwitch(t, seed, 0.1, 10*time.Millisecond))
 	}
-	require.InEpsilon(t, 0.9*bitrate, measureFirstLimit(0), 0.1)
-	require.Less(t, measureFirstLimit(0.1), 0.6*bitrate)
+	require.Less(t, lowestLimit, 0.7*lossySwitchBitrate)
 }
 
 // The packet was captured before a suspension, so its timestamp looks like that of a stopped clock.

@@ -1,6 +1,7 @@
 package forward
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -36,4 +37,32 @@ func TestDeactivatedRoomSendsNoPadding(t *testing.T) {
 	room.next.table.Activation = table.Activation{}
 	room.runFor(3 * time.Second)
 	require.Equal(t, paddingCount, room.paddingCount)
+}
+
+const lossySwitchBitrate = 700e3
+
+// measureLimitAfterSwitch returns the first limit after a switch from 20 Mbit/s to lossySwitchBitrate.
+func measureLimitAfterSwitch(t *testing.T, seed uint64, lossFraction float64, interframeInterval time.Duration) float64 {
+	room, random := newScreenRoom(t, 20e6, 16), rand.New(rand.NewPCG(seed, 0))
+	subscriber := room.getSubscriber()
+	subscriber.session.UsesParity = true
+	room.hasAudio, room.interframeInterval = true, interframeInterval
+	room.isLost = func(uint16) bool { return random.Float64() < lossFraction }
+	room.runFor(time.Second)
+
+	room.bitrate, room.downstream, room.needsKeyframe = lossySwitchBitrate, nil, true
+	subscriber.session.Estimator.Reset()
+	subscriber.resumeDownlinks(50 * time.Millisecond)
+	subscriber.downlinks[room.screenStream.SSRC].ProtectNextKeyframe()
+	for room.elapsed < 5*time.Second && !subscriber.session.Estimator.IsLimited() {
+		room.runStep()
+	}
+	return subscriber.session.Estimator.Limit()
+}
+
+// Retransmissions and parity occupy the new link, but have no feedback.
+func TestFirstLimitAfterALossySwitchOmitsTheTimeOfRepairs(t *testing.T) {
+	for seed := range uint64(12) {
+		require.Greater(t, measureLimitAfterSwitch(t, seed, 0.1, 15*time.Millisecond), 0.8*lossySwitchBitrate, "seed %d", seed)
+	}
 }

@@ -1,4 +1,4 @@
-# Video is paused for about 4 s after a switch to a small, lossy link (open)
+# Video is paused for about 4 s after a switch to a small, lossy link
 
 **Found by** the independent tester of the video fixes, also with bbc96e9.
 
@@ -13,9 +13,25 @@ In three logged sequences before a low estimate, the link's queue was full, and 
 The estimator counts at most 1,500 bytes of retransmissions per packet, and no parity. This resembles [the low first limit of a screen](screen-paused-on-sufficient-link.md).
 We did not measure the share of each kind of datagram. Retransmissions alone do not explain it: a build that ignored NACKs for video before the first limit still had 7 of 160 estimates below 250 kbit/s.
 
-**Fix.** None. Counting datagrams without feedback also counts those that the link dropped, which made the first limit too high for the screen.
+**Fix.** Counting datagrams without feedback also counts those that the link dropped, which made the first limit too high for the screen. The estimate instead omits the gaps that contain one, as for the screen.
+That alone changed almost nothing here, because the limit came before 50 ms of other gaps had. A log of each estimate showed that even one such gap of 14 ms gave 665 kbit/s where the window gave 249 to 513.
+So 10 ms now suffice if a gap was omitted, up to three times the window's rate, because jitter can shorten so few gaps.
 
-**Test.** `TestKnownIssueLossySwitchLowersTheFirstLimit` gets a first limit of 370 kbit/s with loss, and 630 without. Its model has one layer and loses only video, and does not reach the lowest estimates or show the pause.
+| First limit of 630 kbit/s on the model, 60 seeds: lowest; median | Before | Omitting gaps | And 10 ms suffice |
+| --- | --- | --- | --- |
+| 1.3 Mbit/s with parity | 366; 627 | 366; 627 | 606; 627 |
+| 1.3 Mbit/s without | 411; 526 | 411; 526 | 411; 606 |
+| 2 Mbit/s with parity | 280; 469 | 280; 486 | 392; 627 |
+| 2 Mbit/s without | 297; 436 | 297; 436 | 366; 627 |
+
+With three rooms of 12 in the scenario below, one run of each build on four busy cores had 9 pauses before and 4 after, and no violation.
+
+## What remains
+
+About a tenth of the estimates in those runs were still 211 to 400 kbit/s. Their first reported packet had already waited in a full queue, so no packet seemed to wait, or a repair lay in every gap. `TestKnownIssueLossySwitchLowersTheFirstLimit` shows the latter.
+Packets that were sent together would give the rate without a base delay, but behind a policer they give the line's rate. That was not built.
+
+With all 20 rooms, both builds had 70 violations, no picture for up to 11 s, and no pause. The [overload controller](../../docs/bandwidth.md#feedback-and-retransmission-in-an-overload), which is newer than this scenario, probably takes a loss that all rooms share for the node's own, and then ignores requests for video. That was inferred from the run with three rooms, and not traced.
 
 ```yaml
 duration: 32s

@@ -28,7 +28,7 @@ We repeated those three failing seeds and a fifth at a load average of 150, wher
 
 **Cost.** A video that needs up to 25% more than it has can be 500 ms late before it is paused.
 
-**What remains (open).** About one first estimate in eight is 30 to 58% too low. A build that logged every datagram showed why, in six runs of the scenario below at a load average of 150 to 175.
+**A second cause.** About one first estimate in eight was 30 to 58% too low. A build that logged every datagram showed why, in six runs of the scenario below at a load average of 150 to 175.
 Until it has a limit, the node does not pace, so retransmissions leave in bursts and compete with the next frame for the link's queue. They have no feedback of their own.
 The estimator adds at most 1,500 bytes of them (`maxUnpacedBytes`) to the next new packet, and loses those too if that packet is lost. So it counts the time that the link spends on retransmissions, but few of their bytes.
 
@@ -45,7 +45,9 @@ Each of the 17 pauses followed one of the 27 low estimates. Fifteen lasted about
 No probe ends such a pause in these rooms, which have no audio: the node raises the limit untested after 2 s without a packet.
 The two long pauses began within 0.5 s of the time for the first probe. Their length fits a probe that got too little feedback, and so waited for its timeout of 3.5 s and 2 s more. The build did not log that timeout.
 
-`TestKnownIssueRetransmissionsLowerTheFirstLimit` shows the low estimate on the link model: the first limit is 405 kbit/s, and 853 if the same datagrams all have feedback.
+**Its fix.** Whether the link delivered a retransmission cannot be known, but the estimate does not need that. The sender marks each packet that follows a datagram without feedback, and the rate of the waiting packets omits the gaps that contain one.
+A measurement continues over windows until it has 50 ms. On the link model (`TestRetransmissionsDoNotLowerTheFirstLimit`) the first limit rose from 405 to 860 kbit/s.
+In one run of the scenario below, on four busy cores, the 38 first estimates were 792 to 960 kbit/s, and nothing was paused.
 
 **The packets lost in a planned restart.** These rooms reported 1,500 to 4,300 lost video packets, without a violation for them. That was no regression: f25e9c2 had it in 2 of 4 later runs.
 In two histories with 1,858 and 3,455, every gap of over 30 packets near the restart coincided with an announced pause. The smaller ones are few, and nearly all directly precede one.

@@ -20,8 +20,11 @@ The verification exists for a queue that the base delay hides, and the detector 
 **Cost.** An overestimate behind a visible queue waits for the detector, as it did before the verification. In the link model, 66 combinations of queue length, initial fill and overestimate lost the same fraction of audio with and without the change.
 `video-class-switch` passed with seeds 701 to 706, and its longest restore time was 2.5 s.
 
-**Still open.** A link with random loss and a queue of less than 50 ms can still get a limit about a quarter too low, until the next probes. The remaining violations in the table were not investigated; the tester saw 1 to 3 per run with no verification at all.
+**A short queue.** With random loss and a queue of less than 50 ms, the limit still fell by a quarter. A correct limit drains that queue and a limit that is too high does not, so the verification now also keeps a limit
+that lowers the mean delay to 10 ms below the least delay of the last congested window. Jitter raises that mean, and so restores the earlier behavior. This was measured only on the link model.
 
-**Tests.** `TestRandomLossKeepsALimitBehindAVisibleQueue`, `TestLimitIsNotVerifiedAfterALosslessWindow` and `TestKnownIssueRandomLossLowersACorrectLimitBehindAShortQueue`.
+**Still open.** The remaining violations in the table were not investigated; the tester saw 1 to 3 per run with no verification at all.
+
+**Tests.** `TestRandomLossKeepsALimitBehindAVisibleQueue`, `TestLimitIsNotVerifiedAfterALosslessWindow` and `TestRandomLossKeepsALimitThatDrainsAShortQueue`.
 
 The independent tester of this fix also saw check 8 fail on that link with 5% loss (4 violations in 6 runs, and 12 in 4 runs of bbc96e9) and with none (1 in 6 runs, and 1 in 4). The cause was not found, and the test above does not show it.

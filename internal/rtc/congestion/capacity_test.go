@@ -70,3 +70,40 @@ func TestRateMeterDoesNotOverstateAStreamOfFewFrames(t *testing.T) {
 		require.Less(t, meter.GetBitrate(startTime.Add(time.Hour)), 1000.0)
 	}
 }
+
+// The packets that a frame lost are retransmitted in the middle of the next one. The copies occupy the link but have
+// no feedback.
+func TestRetransmissionsDoNotLowerTheFirstLimit(t *testing.T) {
+	const (
+		bitrate, datagramBytes                = 950e3, 1236
+		framePacketCount, retransmissionIndex = 14, 6
+		frameInterval, packetInterval         = 200 * time.Millisecond, 2 * time.Millisecond
+		screenBitrate                         = 8 * (datagramBytes + packetOverheadBytes) * framePacketCount * float64(time.Second/frameInterval)
+	)
+	measureFirstLimit := func(retransmitPacket func(*modelLink)) float64 {
+		link := newLoadedLink(modelLoad{frameIntervalMilliseconds: 1}, bitrate, 100*time.Millisecond)
+		lostCount := 0
+		for step := 0; step < 2500 && !link.estimator.IsLimited(); step++ {
+			packetIndex := step % int(frameInterval/packetInterval)
+			for ; packetIndex == retransmissionIndex && lostCount > 0; lostCount-- {
+				retransmitPacket(link)
+			}
+			if packetIndex < framePacketCount && !link.sendPacket(datagramBytes) {
+				lostCount++
+			}
+			link.runFor(packetInterval)
+		}
+		return link.estimator.Limit()
+	}
+
+	// The control puts the same datagrams on the link, each with a transport-wide sequence number.
+	numberedLimit := measureFirstLimit(func(link *modelLink) { link.sendPacket(datagramBytes) })
+	require.InEpsilon(t, capacityFraction*bitrate, numberedLimit, 0.05)
+	require.Greater(t, numberedLimit, screenBitrate)
+
+	unnumberedLimit := measureFirstLimit(func(link *modelLink) {
+		link.estimator.RecordUnnumberedSend(link.now, datagramBytes)
+		link.transmitDatagram(datagramBytes)
+	})
+	require.InEpsilon(t, capacityFraction*bitrate, unnumberedLimit, 0.05)
+}

@@ -49,19 +49,23 @@ type window struct {
 // the evidence that it is congested. Unless isLimited, the sender's bursts can overflow a path that is idle between them.
 func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport, isLimited bool) (capacity float64, isCongested bool) {
 	w := &d.window
-	if report.isLost {
+	if d.busy.addPacket(sent); report.isLost {
 		w.lostCount++
-		return d.overflow.addLoss()
+		if capacity, isCongested = d.overflow.addLoss(); isCongested && !isLimited {
+			capacity = d.busy.correctBitrate(capacity)
+		}
+		return capacity, isCongested
 	}
 	d.overflow.addArrival(sent, report.arrivalTime)
 	arrival := wrapTime(report.arrivalTime)
 	delay := arrival - sent.sentAt
 	d.stalls.addPacket(arrival, delay)
 	if w.receivedCount++; w.receivedCount == 1 {
-		w.firstArrival, w.minDelay, d.busy.lastArrival = arrival, delay, arrival
+		w.firstArrival, w.minDelay = arrival, delay
+		d.busy.startGap(arrival)
 		return 0, false
 	}
-	w.byteCount += int(sent.byteCount)
+	w.byteCount += sent.getByteCount()
 	w.minDelay = selectEarlier(w.minDelay, delay)
 	baseDelay := w.minDelay
 	if d.hasBaseDelay() {
@@ -73,10 +77,10 @@ func (d *detector) addReport(now time.Time, sent sentPacket, report packetReport
 	if duration < minWindowDuration || w.receivedCount+w.lostCount < minWindowPackets && duration < maxWindowDuration {
 		return 0, false
 	}
-	capacity = float64(8*w.byteCount) / duration.Seconds()
-	if busyBitrate := d.busy.endWindow(); !isLimited {
-		capacity = max(capacity, busyBitrate)
+	if capacity = float64(8*w.byteCount) / duration.Seconds(); !isLimited {
+		capacity = d.busy.correctBitrate(capacity)
 	}
+	d.busy.endWindow()
 	return capacity, d.endWindow(now)
 }
 

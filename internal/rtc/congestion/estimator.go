@@ -1,9 +1,6 @@
 package congestion
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
 	// packetOverheadBytes is the size of the IPv4 and UDP headers, which all bitrates here include.
@@ -29,6 +26,8 @@ type Estimator struct {
 
 	// isReliable is set by RecordReliablePath.
 	isReliable bool
+	// hasSentRedundancy is set by RecordRedundancy, until the next packet.
+	hasSentRedundancy bool
 
 	epoch time.Time
 	// sentAt is the time of the last packet since epoch.
@@ -62,9 +61,12 @@ func (e *Estimator) RecordSend(now time.Time, datagramBytes int) (sequenceNumber
 	}
 	e.sentAt = sentAt
 	e.probe.addSentBytes(sentAt, datagramBytes+packetOverheadBytes, true)
-	byteCount := min(datagramBytes+packetOverheadBytes+e.unnumberedBytes, math.MaxUint16)
-	e.unnumberedBytes = 0
-	return e.history.addPacket(sentPacket{wrapTime(sentAt), uint16(byteCount)})
+	size := uint16(min(datagramBytes+packetOverheadBytes+e.unnumberedBytes, followsUnnumberedBit-1))
+	if e.unnumberedBytes > 0 || e.hasSentRedundancy {
+		size |= followsUnnumberedBit
+	}
+	e.unnumberedBytes, e.hasSentRedundancy = 0, false
+	return e.history.addPacket(sentPacket{wrapTime(sentAt), size})
 }
 
 // RecordUnnumberedSend records a datagram on which no feedback will report: padding or a retransmission.
@@ -76,10 +78,13 @@ func (e *Estimator) RecordUnnumberedSend(now time.Time, datagramBytes int) {
 	}
 }
 
+// RecordRedundancy records that parity or a copy has followed the last packet. Only a path without a limit gets those.
+func (e *Estimator) RecordRedundancy() { e.hasSentRedundancy = true }
+
 // RecordRetransmission makes a packet count as lost, even if feedback reports the arrival of its copy.
 func (e *Estimator) RecordRetransmission(sequenceNumber uint16) {
 	if index, found := e.history.findIndex(sequenceNumber); found {
-		e.history.locatePacket(index).byteCount = 0
+		e.history.locatePacket(index).size &= followsUnnumberedBit
 	}
 }
 
@@ -108,7 +113,7 @@ func (e *Estimator) ReceiveFeedback(now time.Time, message []byte) {
 }
 
 func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetReport) {
-	report.isLost = report.isLost || sent.byteCount == 0
+	report.isLost = report.isLost || sent.getByteCount() == 0
 	if report.isLost && e.isReliable && !e.probe.isRunning() {
 		return
 	}
@@ -125,7 +130,7 @@ func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetRepor
 	} else if capacity, isCongested := e.detector.addReport(now, sent, report, e.isLimited); isCongested && e.handleCongestion(now, capacity, capacityFraction) {
 		// The packets in flight tell nothing about the new limit.
 		e.history.discardPackets()
-		e.verifier = limitVerifier{isPending: !e.detector.hasLosslessWindow && e.detector.queueDelay < maxQueueDelay}
+		e.verifier = limitVerifier{isPending: !e.detector.hasLosslessWindow && e.detector.queueDelay < maxQueueDelay, congestedDelay: e.detector.recentDelay}
 		if !e.revocable.isLimited && !e.verifier.isPending && e.CanPad {
 			e.probeAt = now.Add(firstProbeTimeout)
 		}

@@ -21,11 +21,19 @@ func (t wrappedTime) subtract(other wrappedTime) time.Duration {
 	return time.Duration(int16(t-other)) * time.Millisecond
 }
 
+// followsUnnumberedBit is the highest bit of sentPacket.size. The others hold the byte count.
+const followsUnnumberedBit = 1 << 15
+
 type sentPacket struct {
 	sentAt wrappedTime
-	// byteCount is 0 once the packet has been retransmitted.
-	byteCount uint16
+	size   uint16
 }
+
+// getByteCount returns 0 once the packet has been retransmitted.
+func (p sentPacket) getByteCount() int { return int(p.size &^ followsUnnumberedBit) }
+
+// followsUnnumbered reports whether a datagram without feedback was sent between the previous packet and p.
+func (p sentPacket) followsUnnumbered() bool { return p.size&followsUnnumberedBit != 0 }
 
 // sendHistory numbers a transport's packets, and holds those that feedback has not covered yet.
 type sendHistory struct {
@@ -76,7 +84,7 @@ func (h *sendHistory) findIndex(sequenceNumber uint16) (index uint64, found bool
 func (h *sendHistory) computeMeanBytes() float64 {
 	byteCount := 0
 	for _, packet := range h.ring {
-		byteCount += int(packet.byteCount)
+		byteCount += packet.getByteCount()
 	}
 	return float64(max(byteCount/max(len(h.ring), 1), packetOverheadBytes))
 }

@@ -31,7 +31,7 @@ func (d *overflowDetector) addArrival(sent sentPacket, arrivalTime time.Duration
 	case d.receivedCount == 1:
 		d.secondArrival = arrivalTime
 	default:
-		d.byteCount, d.maxGap = d.byteCount+int(sent.byteCount), max(d.maxGap, arrivalTime-d.lastArrival)
+		d.byteCount, d.maxGap = d.byteCount+sent.getByteCount(), max(d.maxGap, arrivalTime-d.lastArrival)
 	}
 	d.receivedCount, d.lastArrival = d.receivedCount+1, arrivalTime
 }

@@ -8,6 +8,8 @@ const (
 	// A limit is too high if the path loses minVerificationLoss of a rate of at least minVerificationLoad times the limit.
 	minVerificationLoss = 0.03
 	minVerificationLoad = 0.85
+	// A limit is not too high if it has lowered the mean delay by minDrainedDelay. The loss is then random.
+	minDrainedDelay = 10 * time.Millisecond
 )
 
 // limitVerifier tests a limit once, if the path has lost packets in every window so far and shows less than
@@ -15,9 +17,13 @@ const (
 // its overflow for random loss.
 type limitVerifier struct {
 	isPending bool
+	// congestedDelay is the least one-way delay of the last window before the limit.
+	congestedDelay wrappedTime
 	lossCount
 	firstArrival time.Duration
 	byteCount    int
+	// drainedDelaySum adds up how far each packet's delay is below congestedDelay.
+	drainedDelaySum time.Duration
 }
 
 // addReport returns the rate at which the path delivers, in bits per second, if report completes the evidence that
@@ -30,12 +36,13 @@ func (v *limitVerifier) addReport(sent sentPacket, report packetReport, limit fl
 		v.lostCount++
 		return 0, false
 	case v.receivedCount == 0:
-		*v = limitVerifier{isPending: true, lossCount: lossCount{receivedCount: 1}, firstArrival: report.arrivalTime}
+		v.lossCount, v.firstArrival = lossCount{receivedCount: 1}, report.arrivalTime
 		return 0, false
 	}
-	v.receivedCount, v.byteCount = v.receivedCount+1, v.byteCount+int(sent.byteCount)
+	v.receivedCount, v.byteCount = v.receivedCount+1, v.byteCount+sent.getByteCount()
+	v.drainedDelaySum += v.congestedDelay.subtract(wrapTime(report.arrivalTime) - sent.sentAt)
 	duration := (report.arrivalTime - v.firstArrival).Abs()
-	if v.isPending = duration < verificationPeriod; v.isPending {
+	if v.isPending = duration < verificationPeriod; v.isPending || v.drainedDelaySum >= minDrainedDelay*time.Duration(v.receivedCount) {
 		return 0, false
 	}
 	capacity, loss := float64(8*v.byteCount)/duration.Seconds(), float64(v.lostCount)/v.countPackets()

@@ -44,3 +44,9 @@ func TestRandomLossKeepsALimitBehindAVisibleQueue(t *testing.T) {
 	firstLimit, lastLimit := measureLimitsUnderLoss(t, 100*time.Millisecond, 0)
 	require.InDelta(t, firstLimit, lastLimit, 1)
 }
+
+// A queue of less than maxQueueDelay looks like one that was full from the start, until the limit drains it.
+func TestRandomLossKeepsALimitThatDrainsAShortQueue(t *testing.T) {
+	firstLimit, lastLimit := measureLimitsUnderLoss(t, 30*time.Millisecond, 0)
+	require.InDelta(t, firstLimit, lastLimit, 1)
+}

@@ -16,9 +16,12 @@ func (s *Session) WriteRedundancy(sender *rtpstream.Sender, packet rtpstream.Pac
 	switch protection := packet.Protection; {
 	case protection == rtpstream.Unprotected || s.Estimator.IsLimited():
 	case s.UsesParity && protection != rtpstream.ProtectedLate:
-		writeParity(sender, packet, datagram, writer)
+		if writeParity(sender, packet, datagram, writer); sender.Parity == nil {
+			s.Estimator.RecordRedundancy()
+		}
 	case protection != rtpstream.ProtectedNext || packet.Marker:
 		writer.WriteDatagram(datagram)
+		s.Estimator.RecordRedundancy()
 	}
 }
 
