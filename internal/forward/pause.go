@@ -117,7 +117,9 @@ func (p *peer) allocateVideo(streams *subscriberStreams, linkLimit, nodeLimit, a
 		if len(stream.Layers) > 0 {
 			d.setLevel(stream.Level, stream.Demand)
 		}
-		streams.setPaused(d, stream.IsPaused)
+		if streams.setPaused(d, stream.IsPaused); p.pacer != nil && !stream.IsPaused {
+			p.pacer.SetBackground(r.now, &d.Sender, stream.IsBackground)
+		}
 	}
 	return fullBitrate
 }

@@ -34,8 +34,8 @@ func (p *peer) resumeDownlinks(gapAge time.Duration) {
 	r := p.router
 	started := &replay{peer: p, idleAt: r.now}
 	for _, d := range p.downlinks {
-		switch gap, found := d.findGap(gapAge); {
-		case !found || gap.PayloadBytes > d.track.source.cache.GetKeyframeBytes():
+		switch gap, found := d.findReplayableGap(gapAge); {
+		case !found:
 			d.requestKeyframe()
 		case d.keyframeBudget.AllowRequest(r.now):
 			d.isReplaying, d.replayIndex = true, gap.FirstIndex
@@ -46,12 +46,13 @@ func (p *peer) resumeDownlinks(gapAge time.Duration) {
 	r.replays = append(r.replays, started)
 }
 
-// findGap finds none during a replay, whose first packets are older than age.
-func (d *downlink) findGap(age time.Duration) (gap rtpstream.Gap, found bool) {
+// findReplayableGap finds none that is larger than a keyframe, or during a replay, whose first packets are older than age.
+func (d *downlink) findReplayableGap(age time.Duration) (gap rtpstream.Gap, found bool) {
 	if d.track.source == nil || !d.canSend() || d.IsWaiting() || d.isReplaying || !d.Stream().IsVideo() || age > maxReplayAge {
 		return rtpstream.Gap{}, false
 	}
-	return d.track.source.cache.FindGap(d.peer.router.now, age)
+	gap, found = d.track.source.cache.FindGap(d.peer.router.now, age)
+	return gap, found && gap.PayloadBytes <= d.track.source.cache.GetKeyframeBytes()
 }
 
 // advanceReplays queues the packets that are due.

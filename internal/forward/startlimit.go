@@ -23,6 +23,18 @@ func (p *peer) limitNewLink(silence time.Duration) {
 	if clear(streams.video); videoBitrate > minStartLimitedBitrate {
 		p.session.Estimator.StartWithLimit(p.router.now, startLimit)
 		p.startPacer()
+		p.stopInterruptedVideos(silence + p.session.RoundTripTime)
 		p.allocateBandwidth()
+	}
+}
+
+// stopInterruptedVideos pauses the videos that need a keyframe after a gap of gapAge, until the next allocation. Each then
+// resumes on the layer that fits. Its previous layer would fill the new link with frames and retransmissions that nobody can decode.
+func (p *peer) stopInterruptedVideos(gapAge time.Duration) {
+	for _, d := range p.downlinks {
+		if _, isReplayable := d.findReplayableGap(gapAge); !isReplayable && d.Stream().IsVideo() && d.track.source != nil {
+			d.isPaused = true
+			d.restartFromSource()
+		}
 	}
 }

@@ -28,3 +28,22 @@ func TestOnlyABrowserWithMuchVideoStartsANewLinkWithALimit(t *testing.T) {
 		})
 	}
 }
+
+// A browser requests the packets of its gap, although it needs a keyframe anyway.
+func TestLimitedNewLinkCarriesNothingBeforeTheKeyframes(t *testing.T) {
+	room := loseFrames(t, 24, 45, 1)
+	room.subscriber.receivedAt = room.now.Add(-30 * frameInterval)
+	room.changeAddress()
+	room.processTasks(func() {
+		for _, d := range room.subscriber.downlinks {
+			lastIndex, _, _ := d.GetLastPacket()
+			d.retransmitPacket(uint16(lastIndex), false)
+		}
+	})
+	room.advanceTime(frameInterval)
+	require.Zero(t, room.engine.Stats().Retransmissions)
+	for _, d := range room.subscriber.downlinks {
+		require.True(t, d.IsWaiting())
+	}
+	require.EqualValues(t, 24-len(room.subscriber.pausedTrackIDs), room.engine.Stats().KeyframeRequests-room.requestCount)
+}

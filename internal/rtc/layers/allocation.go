@@ -40,6 +40,7 @@ type allocation struct {
 // if not even that fits.
 func Allocate(limit, audioBitrate float64, streams []Stream) Requirements {
 	SortByPriority(streams)
+	markBackground(streams)
 	a := allocation{limit: limit, used: audioBitrate, Requirements: Requirements{FullBitrate: audioBitrate}}
 	for class, rest := splitClass(streams); len(class) > 0; class, rest = splitClass(rest) {
 		classLimit := a.used + classShare*(limit-a.used)

@@ -63,3 +63,20 @@ func TestClassOnOneMegabitLeavesRoomForSlidesAndShowsTheSpeakerAtItsFullFrameRat
 	require.Equal(t, Level{0, FullFrameRate}, speaker.Level)
 	require.LessOrEqual(t, cameraBitrate, (limit-audioBitrate)/2)
 }
+
+func TestOnlySilentCamerasBelowTheFirstAreInTheBackground(t *testing.T) {
+	listBackground := func(streams ...Stream) (ssrcs []uint32) {
+		Allocate(1e6, 0, streams)
+		for _, stream := range streams {
+			if stream.IsBackground {
+				ssrcs = append(ssrcs, stream.SSRC)
+			}
+		}
+		return ssrcs
+	}
+	screen, silent := Stream{SSRC: 1, IsScreen: true}, Stream{SSRC: 2}
+	speaker, pinned := Stream{SSRC: 3, SpokeAt: startTime}, Stream{SSRC: 4, Preference: table.Preference{Priority: 1}}
+	require.Empty(t, listBackground(screen, silent))
+	require.Equal(t, []uint32{2}, listBackground(screen, silent, speaker))
+	require.Equal(t, []uint32{2}, listBackground(screen, silent, speaker, pinned))
+}

@@ -33,7 +33,7 @@ type Layer struct {
 // Level is a spatial layer, and the highest of its temporal layers that is sent.
 type Level struct{ Spatial, Temporal uint8 }
 
-// Stream is one video to a subscriber. Allocate replaces Bitrate, IsPaused, Level and Demand.
+// Stream is one video to a subscriber. Allocate replaces Bitrate, IsPaused, Level, Demand and IsBackground.
 type Stream struct {
 	SSRC uint32
 	// Layers is empty unless the track is simulcast.
@@ -51,6 +51,8 @@ type Stream struct {
 	Level    Level
 	// Demand is the spatial layer that the stream would get if the publisher sent all.
 	Demand uint8
+	// IsBackground marks a camera that should wait for the bursts of more important videos.
+	IsBackground bool
 
 	// isSpeaker is set by markSpeakers.
 	isSpeaker     bool
@@ -91,6 +93,16 @@ func markSpeakers(streams []Stream) {
 	for index := range streams {
 		s := &streams[index]
 		s.isSpeaker = !s.SpokeAt.IsZero() && lastSpokeAt.Sub(s.SpokeAt) < speakerHoldTime
+	}
+}
+
+// markBackground takes sorted streams. It marks the cameras that rank below the first one's class, unless their publishers
+// speak. The first class of cameras is never marked, so a screen's burst does not freeze a tutor who is silent.
+func markBackground(streams []Stream) {
+	firstIndex := slices.IndexFunc(streams, func(s Stream) bool { return !s.IsScreen })
+	for index := range streams {
+		s := &streams[index]
+		s.IsBackground = !s.IsScreen && !s.isSpeaker && s.getClass() < streams[firstIndex].getClass()
 	}
 }
 

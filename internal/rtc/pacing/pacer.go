@@ -38,7 +38,7 @@ const (
 )
 
 // Pacer holds one queue per video stream of a transport. Streams take turns, so a large keyframe does not
-// delay the others. The zero value sends nothing until SetBitrate.
+// delay the others. Background streams get what the rest leave. The zero value sends nothing until SetBitrate.
 type Pacer struct {
 	bitrate float64
 	// idleAt is when all that was sent has left at bitrate.
@@ -48,10 +48,10 @@ type Pacer struct {
 	queuedAt  time.Time
 
 	streams []*stream
-	// nextStreamIndex has the next turn.
-	nextStreamIndex int
-	queuedCount     int
-	spares          []*entry
+	// nextStreamIndex has the next turn, and nextBackgroundIndex that among the background streams.
+	nextStreamIndex, nextBackgroundIndex int
+	queuedCount                          int
+	spares                               []*entry
 }
 
 // SetBitrate takes the rate of all packets in bits per second, which must be positive and may be infinite.
@@ -100,12 +100,7 @@ func (p *Pacer) ChargePacket(now time.Time, payloadBytes int) {
 
 // AddPacket queues a copy of packet, which is the output of sender. It reports false if the queues are full.
 func (p *Pacer) AddPacket(now time.Time, sender *rtpstream.Sender, packet rtpstream.Packet) (isAccepted bool) {
-	s := p.findStream(sender)
-	if s == nil {
-		lastIndex, _, _ := sender.GetLastPacket()
-		s = &stream{sender: sender, nextIndex: lastIndex, backlogStartedAt: now}
-		p.streams = append(p.streams, s)
-	}
+	s := p.openStream(now, sender)
 	if packet.RandomAccess && packet.Index >= s.keyframeIndex {
 		if p.hasBacklog(now, s) {
 			p.discardUnstarted(s, packet.Index)
@@ -125,6 +120,13 @@ func (p *Pacer) AddPacket(now time.Time, sender *rtpstream.Sender, packet rtpstr
 	e.packet.Payload, e.isRepair, s.nextIndex = buffer, packet.Index < s.nextIndex, max(s.nextIndex, packet.Index+1)
 	p.queueEntry(s, e)
 	return true
+}
+
+// SetBackground makes the stream of sender wait while a stream that is not in the background has packets. RemoveStream undoes it.
+func (p *Pacer) SetBackground(now time.Time, sender *rtpstream.Sender, isBackground bool) {
+	if isBackground || p.findStream(sender) != nil {
+		p.openStream(now, sender).isBackground = isBackground
+	}
 }
 
 // TakePacket returns the next packet if the bitrate allows it. Within a stream the lowest index, and so a
@@ -253,12 +255,27 @@ func (p *Pacer) discardUnstarted(s *stream, endIndex uint64) {
 
 // selectStream requires a queued packet.
 func (p *Pacer) selectStream() *stream {
+	isBackground, turnIndex := false, &p.nextStreamIndex
+	if !slices.ContainsFunc(p.streams, func(s *stream) bool { return !s.isBackground && len(s.queued) > 0 }) {
+		isBackground, turnIndex = true, &p.nextBackgroundIndex
+	}
 	for {
-		index := p.nextStreamIndex % len(p.streams)
-		if p.nextStreamIndex = index + 1; len(p.streams[index].queued) > 0 {
+		index := *turnIndex % len(p.streams)
+		if *turnIndex = index + 1; len(p.streams[index].queued) > 0 && p.streams[index].isBackground == isBackground {
 			return p.streams[index]
 		}
 	}
+}
+
+// openStream returns the stream of sender, which it adds if there is none.
+func (p *Pacer) openStream(now time.Time, sender *rtpstream.Sender) *stream {
+	s := p.findStream(sender)
+	if s == nil {
+		lastIndex, _, _ := sender.GetLastPacket()
+		s = &stream{sender: sender, nextIndex: lastIndex, backlogStartedAt: now}
+		p.streams = append(p.streams, s)
+	}
+	return s
 }
 
 func (p *Pacer) findStream(sender *rtpstream.Sender) *stream {

@@ -163,3 +163,20 @@ func TestBacklogSuppressesKeyframeRequestsForTwoSecondsAfterAKeyframe(t *testing
 		require.True(t, p.HasPackets())
 	}
 }
+
+func TestBackgroundStreamWaitsForTheOthers(t *testing.T) {
+	p := newTestPacer()
+	p.SetBackground(p.now, &p.senders[0], true)
+	p.addFrame(0, 0, 10, true)
+	p.addFrame(1, 0, 10, true)
+	p.runFor(10 * packetDuration)
+	require.Empty(t, p.sent[0])
+	require.Len(t, p.sent[1], 10)
+	p.runFor(4 * packetDuration)
+	require.Len(t, p.sent[0], 4)
+
+	p.SetBackground(p.now, &p.senders[0], false)
+	p.addFrame(1, 10, 10, false)
+	p.runFor(4 * packetDuration)
+	require.Len(t, p.sent[0], 6)
+}

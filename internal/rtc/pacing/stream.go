@@ -11,6 +11,8 @@ import (
 // stream holds the packets of one Sender.
 type stream struct {
 	sender *rtpstream.Sender
+	// isBackground is set by Pacer.SetBackground.
+	isBackground bool
 	// queued and retained are sorted by index.
 	queued, retained []*entry
 	// minIndex is above the packets that were discarded. Their retransmissions are refused too.
