@@ -29,6 +29,10 @@ export async function replaceGroups(room: string, groups: Record<string, string[
   await callApi("groups", { method: "PUT", body: JSON.stringify({ room, groups }) });
 }
 
+export async function moderateParticipant(action: "mute" | "remove", room: string, identity: string): Promise<void> {
+  await callApi(action, { method: "POST", body: JSON.stringify({ room, identity }) });
+}
+
 export function fetchCluster(): Promise<{ nodes: NodeStatus[]; rooms: RoomStatus[] }> {
   return callApi("cluster").then((response) => response.json());
 }
@@ -38,7 +42,9 @@ export async function runNodeAction(node: string, action: string): Promise<void>
 }
 
 async function callApi(path: string, options?: RequestInit): Promise<Response> {
-  const response = await fetch(`/api/${path}`, options);
+  const response = await fetch(`/api/${path}`, options).catch((cause: unknown) => {
+    throw new Error("The server does not respond.", { cause });
+  });
   if (!response.ok) throw new Error(await response.text());
   return response;
 }

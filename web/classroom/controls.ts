@@ -3,6 +3,7 @@
 import { LocalTrack, type Session } from "../src/index.js";
 import { captureCameraAgain, releaseCameraIfMuted } from "./camera.js";
 import { getElement, renderToggle, setClickHandler, showError } from "./dom.js";
+import { describeError } from "./errors.js";
 import { Tile } from "./tile.js";
 
 /** With any of the filters for speech, Chromium captures one channel. */
@@ -47,6 +48,11 @@ export function showLocalParticipant(session: Session, identity: string, tracks:
       handleMuteChange();
       await change;
     });
+    session.on("localTrackUpdated", (updated) => {
+      // After the user's own mute, the button is already active.
+      if (updated === track && track.muted && session.state === "connected" && !button.classList.contains("active"))
+        showError(`A moderator has turned your ${id} off.`);
+    });
     session.on("localTrackUnpublished", (unpublished) => {
       if (unpublished !== track) return;
       track.source.stop();
@@ -75,6 +81,8 @@ export function enableScreenSharing(session: Session): void {
     getElement("unmute-screen").hidden = listMutedTracks().length === 0;
   };
   renderButtons();
+  // The browsers of phones cannot share a screen.
+  getElement("screen").hidden = !("getDisplayMedia" in navigator.mediaDevices);
   // A moderator's mute of a device covers the screen too, and each kind needs its own unmute.
   session.on("localTrackUpdated", (track) => {
     if (tracks.has(track) && track.muted)
@@ -95,7 +103,10 @@ export function enableScreenSharing(session: Session): void {
       await Promise.all([...tracks].map((track) => session.unpublish(track)));
       return;
     }
-    for (const source of (await navigator.mediaDevices.getDisplayMedia(DISPLAY_OPTIONS)).getTracks()) {
+    const stream = await navigator.mediaDevices.getDisplayMedia(DISPLAY_OPTIONS).catch((error: unknown) => {
+      showError(`Your screen is not shared. ${describeError(error)}`);
+    });
+    for (const source of stream?.getTracks() ?? []) {
       tracks.add(new LocalTrack(source, { kind: source.kind === "audio" ? "screen_audio" : "screen" }));
     }
     renderButtons();

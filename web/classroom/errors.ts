@@ -21,7 +21,15 @@ const SENTENCE_BY_CODE: Record<string, string | undefined> = {
   token_revoked: "Your invitation is no longer valid.",
 };
 
+/** By the name of the `DOMException` with which the browser refuses a device or a screen. */
+const SENTENCE_BY_NAME: Record<string, string | undefined> = {
+  NotAllowedError: "The browser has no permission to use it.",
+  NotFoundError: "The browser has found no such device.",
+  NotReadableError: "Another program may be using it.",
+};
+
 export function describeError(error: unknown): string {
+  if (error instanceof DOMException) return SENTENCE_BY_NAME[error.name] ?? error.message;
   if (!(error instanceof RsfuError)) return error instanceof Error ? error.message.trim() : String(error);
   console.warn(error);
   return SENTENCE_BY_CODE[error.code] ?? "Something went wrong.";

@@ -10,6 +10,7 @@ import { getElement, setBadge, setClickHandler, showError } from "./dom.js";
 import { describeError } from "./errors.js";
 import { enableGroups } from "./groups.js";
 import { enableHands } from "./hands.js";
+import { enableModeration } from "./moderation.js";
 import { showRemoteParticipants } from "./remote-tiles.js";
 import { BOARD_TOPIC, enableWhiteboard, showStroke } from "./whiteboard.js";
 
@@ -29,7 +30,7 @@ async function captureTracks(): Promise<LocalTrack[]> {
   const tracks = [];
   for (const [device, constraints] of Object.entries(DEVICE_CONSTRAINTS)) {
     const stream = await navigator.mediaDevices.getUserMedia(constraints).catch((error: unknown) => {
-      getElement("notice").append(`Your ${device} is unavailable (${String(error)}). Connect or allow it, and reload the page. `);
+      getElement("notice").append(`Your ${device} is unavailable. ${describeError(error)} To try again, reload the page. `);
     });
     for (const source of stream?.getTracks() ?? []) tracks.push(new LocalTrack(source));
   }
@@ -56,6 +57,7 @@ async function joinClass(login: Login): Promise<void> {
   enableHands(session, login.identity);
   enableWhiteboard(session);
   enableGroups(session, login.room);
+  enableModeration(session, login.room);
   setClickHandler(getElement("leave"), () => {
     sessionStorage.removeItem(LOGIN_STORAGE_KEY);
     showView("progress", "Leaving the class…");

@@ -1,5 +1,5 @@
 import type { ParticipantProfile, Session } from "../src/index.js";
-import { createElement, getElement, setBadge } from "./dom.js";
+import { createElement, getElement, setBadge, setClickHandler } from "./dom.js";
 import { hasRaisedHand } from "./hands.js";
 
 export interface TileState {
@@ -33,9 +33,11 @@ export class Tile {
     this.element.classList.add(kind);
     if (kind === "screen") {
       getElement("stage").prepend(this.element);
-      this.element.title = "Double-click for full screen";
-      this.element.ondblclick = () =>
-        void (document.fullscreenElement ? document.exitFullscreen() : this.element.requestFullscreen());
+      const button = Object.assign(createElement("button", "", "Full screen"), { hidden: !document.fullscreenEnabled });
+      setClickHandler(button, () => (document.fullscreenElement ? document.exitFullscreen() : this.element.requestFullscreen()));
+      this.element.onfullscreenchange = () =>
+        (button.textContent = document.fullscreenElement ? "Exit full screen" : "Full screen");
+      this.#name.after(button);
     } else {
       getElement("grid").append(this.element);
     }

@@ -1,4 +1,4 @@
-// Package devserver serves the example classroom of `rsfu dev`, and an API that signs tokens, assigns groups and
+// Package devserver serves the example classroom of `rsfu dev`, and an API that signs tokens, moderates rooms and
 // injects faults without authentication. It therefore listens only on loopback and refuses other origins.
 package devserver
 
@@ -87,7 +87,9 @@ func (s *Server) newHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /", http.FileServerFS(staticFiles))
 	mux.HandleFunc("POST /api/token", s.handleToken)
-	mux.HandleFunc("PUT /api/groups", s.handleGroups)
+	mux.HandleFunc("PUT /api/groups", s.newModerationHandler(buildGroupsCall))
+	mux.HandleFunc("POST /api/mute", s.newModerationHandler(buildMuteCall))
+	mux.HandleFunc("POST /api/remove", s.newModerationHandler(buildRemoveCall))
 	mux.HandleFunc("GET /api/cluster", s.handleCluster)
 	mux.HandleFunc("POST /api/nodes/{node}/{action}", s.handleNodeAction)
 	return requireLoopbackHost(http.NewCrossOriginProtection().Handler(mux))

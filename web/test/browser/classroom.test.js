@@ -177,3 +177,19 @@ test("the buttons mute, share a screen, kill the owner and leave, and a reload k
   await waitUntil("the student's tile is removed", async () => (await tutor.$$(".tile")).length === 1);
   assert.deepEqual([...tutor.errors, ...student.errors], []);
 });
+
+test("the tutor mutes and removes a student, who is told both", async () => {
+  const tutor = await joinClassroom(fixture, "Grace", fixture.room, "tutor");
+  const student = await joinClassroom(fixture, NAME_WITH_MARKUP, fixture.room);
+  await waitForText(tutor, "#student-list", NAME_WITH_MARKUP);
+  assert.equal(await student.$("#students:not([hidden])"), null);
+  await tutor.locator("#student-list button").click();
+  await waitForText(student, "#notice", "A moderator has turned your microphone off.");
+  await tutor.waitForSelector("#student-list button:disabled");
+
+  await tutor.evaluate(() => (globalThis.confirm = () => true));
+  await tutor.click("#student-list .danger");
+  await waitForText(student, "#notice", "A moderator has removed you");
+  await tutor.waitForSelector("#students[hidden]");
+  assert.deepEqual([...tutor.errors, ...student.errors], []);
+});

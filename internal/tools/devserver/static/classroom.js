@@ -10,6 +10,9 @@ function fetchToken(login) {
 async function replaceGroups(room, groups) {
   await callApi("groups", { method: "PUT", body: JSON.stringify({ room, groups }) });
 }
+async function moderateParticipant(action, room, identity) {
+  await callApi(action, { method: "POST", body: JSON.stringify({ room, identity }) });
+}
 function fetchCluster() {
   return callApi("cluster").then((response) => response.json());
 }
@@ -17,7 +20,9 @@ async function runNodeAction(node, action) {
   await callApi(`nodes/${node}/${action}`, { method: "POST" });
 }
 async function callApi(path, options) {
-  const response = await fetch(`/api/${path}`, options);
+  const response = await fetch(`/api/${path}`, options).catch((cause) => {
+    throw new Error("The server does not respond.", { cause });
+  });
   if (!response.ok) throw new Error(await response.text());
   return response;
 }
@@ -64,7 +69,13 @@ var SENTENCE_BY_CODE = {
   session_replaced: "You have joined this class in another tab.",
   token_revoked: "Your invitation is no longer valid."
 };
+var SENTENCE_BY_NAME = {
+  NotAllowedError: "The browser has no permission to use it.",
+  NotFoundError: "The browser has found no such device.",
+  NotReadableError: "Another program may be using it."
+};
 function describeError(error) {
+  if (error instanceof DOMException) return SENTENCE_BY_NAME[error.name] ?? error.message;
   if (!(error instanceof RsfuError)) return error instanceof Error ? error.message.trim() : String(error);
   console.warn(error);
   return SENTENCE_BY_CODE[error.code] ?? "Something went wrong.";
@@ -275,8 +286,10 @@ var Tile = class {
     this.element.classList.add(kind);
     if (kind === "screen") {
       getElement("stage").prepend(this.element);
-      this.element.title = "Double-click for full screen";
-      this.element.ondblclick = () => void (document.fullscreenElement ? document.exitFullscreen() : this.element.requestFullscreen());
+      const button = Object.assign(createElement("button", "", "Full screen"), { hidden: !document.fullscreenEnabled });
+      setClickHandler(button, () => document.fullscreenElement ? document.exitFullscreen() : this.element.requestFullscreen());
+      this.element.onfullscreenchange = () => button.textContent = document.fullscreenElement ? "Exit full screen" : "Full screen";
+      this.#name.after(button);
     } else {
       getElement("grid").append(this.element);
     }
@@ -347,6 +360,10 @@ function showLocalParticipant(session, identity, tracks) {
       handleMuteChange();
       await change;
     });
+    session.on("localTrackUpdated", (updated) => {
+      if (updated === track && track.muted && session.state === "connected" && !button.classList.contains("active"))
+        showError(`A moderator has turned your ${id} off.`);
+    });
     session.on("localTrackUnpublished", (unpublished) => {
       if (unpublished !== track) return;
       track.source.stop();
@@ -373,6 +390,7 @@ function enableScreenSharing(session) {
     getElement("unmute-screen").hidden = listMutedTracks().length === 0;
   };
   renderButtons();
+  getElement("screen").hidden = !("getDisplayMedia" in navigator.mediaDevices);
   session.on("localTrackUpdated", (track) => {
     if (tracks.has(track) && track.muted)
       showError(`A moderator has muted your screen${track.kind === "screen" ? "" : "'s sound"}.`);
@@ -393,7 +411,10 @@ function enableScreenSharing(session) {
       await Promise.all([...tracks].map((track) => session.unpublish(track)));
       return;
     }
-    for (const source of (await navigator.mediaDevices.getDisplayMedia(DISPLAY_OPTIONS)).getTracks()) {
+    const stream = await navigator.mediaDevices.getDisplayMedia(DISPLAY_OPTIONS).catch((error) => {
+      showError(`Your screen is not shared. ${describeError(error)}`);
+    });
+    for (const source of stream?.getTracks() ?? []) {
       tracks.add(new LocalTrack(source, { kind: source.kind === "audio" ? "screen_audio" : "screen" }));
     }
     renderButtons();
@@ -403,6 +424,38 @@ function enableScreenSharing(session) {
     });
     await Promise.all([...tracks].map(publishTrack));
   });
+}
+
+// classroom/moderation.ts
+function enableModeration(session, room) {
+  const items = /* @__PURE__ */ new Map();
+  const addStudent = (participant) => {
+    if (participant.attributes.role === "tutor") return;
+    const name = createElement("bdi", "");
+    const [mute, remove] = [createElement("button", "", "Mute"), createElement("button", "danger", "Remove")];
+    setClickHandler(mute, () => moderateParticipant("mute", room, participant.identity));
+    setClickHandler(remove, async () => {
+      if (confirm(`Remove ${participant.name} from the class?`)) await moderateParticipant("remove", room, participant.identity);
+    });
+    const element = getElement("student-list").appendChild(createElement("li", "", name, mute, remove));
+    items.set(participant, { element, name, mute });
+  };
+  const renderStudents = () => {
+    for (const [participant, { name, mute }] of items) {
+      name.textContent = participant.name;
+      mute.disabled = ![...participant.tracks.values()].some(({ kind, muted }) => kind === "audio" && !muted);
+    }
+    getElement("students").hidden = items.size === 0 || session.profile.attributes.role !== "tutor" || session.state === "ended";
+  };
+  getElement("student-list").replaceChildren();
+  session.on("participantJoined", addStudent);
+  session.on("participantLeft", (participant) => {
+    items.get(participant)?.element.remove();
+    items.delete(participant);
+  });
+  const participantEvents = ["participantJoined", "participantUpdated", "participantLeft"];
+  const trackEvents = ["trackPublished", "trackUpdated", "trackUnpublished"];
+  for (const event of [...participantEvents, ...trackEvents, "attached", "ended"]) session.on(event, renderStudents);
 }
 
 // classroom/remote-tiles.ts
@@ -545,7 +598,7 @@ async function captureTracks() {
   const tracks = [];
   for (const [device, constraints] of Object.entries(DEVICE_CONSTRAINTS)) {
     const stream = await navigator.mediaDevices.getUserMedia(constraints).catch((error) => {
-      getElement("notice").append(`Your ${device} is unavailable (${String(error)}). Connect or allow it, and reload the page. `);
+      getElement("notice").append(`Your ${device} is unavailable. ${describeError(error)} To try again, reload the page. `);
     });
     for (const source of stream?.getTracks() ?? []) tracks.push(new LocalTrack2(source));
   }
@@ -571,6 +624,7 @@ async function joinClass(login) {
   enableHands(session, login.identity);
   enableWhiteboard(session);
   enableGroups(session, login.room);
+  enableModeration(session, login.room);
   setClickHandler(getElement("leave"), () => {
     sessionStorage.removeItem(LOGIN_STORAGE_KEY);
     showView("progress", "Leaving the class\u2026");
