@@ -40,3 +40,21 @@ func TestNumbersThatANodeSkipsDoNotReachTheApplication(t *testing.T) {
 		}
 	}
 }
+
+func TestNumbersThatAReplacedNodeSkipsDoNotReachTheApplication(t *testing.T) {
+	var tracks remoteTracks
+	tracks.addStreams([]table.Stream{{TrackID: "track", Codec: codec.VP8}})
+	var outputNumbers []uint16
+	for _, step := range []struct {
+		transportID    uint64
+		sequenceNumber uint16
+		frameIndex     uint32
+	}{{1, 0, 0}, {2, 0, 2}, {1, 8195, 1}, {2, 1, 3}} {
+		header := rtp.Header{SequenceNumber: step.sequenceNumber, Timestamp: 3000 * step.frameIndex, Marker: true}
+		output, _ := tracks.splicePacket(nil, step.transportID, Packet{TrackID: "track", RTP: &rtp.Packet{Header: header, Payload: []byte{0x10, 0, 0, 0}}})
+		for _, packet := range output {
+			outputNumbers = append(outputNumbers, packet.RTP.SequenceNumber)
+		}
+	}
+	require.Equal(t, []uint16{0, 1, 2, 3}, outputNumbers)
+}

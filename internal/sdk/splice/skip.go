@@ -10,16 +10,17 @@ import (
 // replica may have used them. A gap that is too long for any repair therefore gets no numbers in the output, and neither does
 // a packet from before it. Video keeps a gap of one number unless packet starts a keyframe.
 func (s *Splicer) OmitSkippedNumbers(transportID uint64, packet *rtp.Packet) {
-	if len(s.sources) == 0 {
+	sourceIndex := s.findSourceIndex(transportID, packet.SSRC)
+	if sourceIndex < 0 {
 		return
 	}
-	current := s.getCurrentSource()
-	index := current.extendSequenceNumber(packet.SequenceNumber)
-	if current.transportID != transportID || current.ssrc != packet.SSRC || index-current.highestIndex-1 <= rtpstream.MaxOutageCount {
+	found := s.sources[sourceIndex]
+	index := found.extendSequenceNumber(packet.SequenceNumber)
+	if index-found.highestIndex-1 <= rtpstream.MaxOutageCount {
 		return
 	}
 	if s.codec.IsVideo() && !s.canStartSource(packet) {
 		index--
 	}
-	current.firstIndex, current.highestIndex = index, index-1
+	found.firstIndex, found.highestIndex = index, index-1
 }
