@@ -72,10 +72,11 @@ func (r *remoteTracks) mergePacket(t *remoteTrack, transportID uint64, packet *r
 	return mergedTransportID, t.merger.MergePacket(id, &packet.Header, t.hasPauseGap || t.hasMuteGap)
 }
 
-// declineOfferedCopies keeps source from asking for the packets before its first ones that another link has delivered.
+// declineOfferedCopies keeps source from asking for the packets that another link has delivered: those before a stream's first
+// ones, and those of a takeover's outage.
 func (s *Session) declineOfferedCopies(source *mediaTransport, packet Packet) {
 	sequenceNumber := packet.RTP.SequenceNumber
-	if sequenceNumber == 0 || sequenceNumber > 2*hedge.MaxOfferedCount {
+	if (sequenceNumber == 0 || sequenceNumber > 2*hedge.MaxOfferedCount) && !source.IsFirstAfterMove() {
 		return
 	}
 	if track := s.remoteTracks.findTrack(packet.TrackID); track != nil {

@@ -54,9 +54,12 @@ func (g *grantedStream) startAdvance() {
 	g.watch()
 }
 
+// needsAdvancePackets is false for the Go SDK, which tries the next rollover counters itself.
+func (p *peer) needsAdvancePackets() bool { return p.entry.ControlsICE || !p.session.RepeatsDatagrams }
+
 func (g *grantedStream) sendAdvancePackets() {
 	p, a := g.peer.peer, &g.advance
-	if indexes := g.stream.AdvanceIndexes(); len(indexes) > 0 && !p.router.now.Before(a.nextAt) {
+	if indexes := g.stream.AdvanceIndexes(); len(indexes) > 0 && p.needsAdvancePackets() && !p.router.now.Before(a.nextAt) {
 		delay := p.session.RoundTripTime + feedbackMargin
 		if a.flightCount++; a.flightCount == 1 {
 			delay = secondFlightDelay

@@ -177,6 +177,23 @@ func listNumbers(bounds ...int) (numbers []int) {
 	return numbers
 }
 
+func TestResentAudioThatWasHedgedIsSentOnlyOnRequest(t *testing.T) {
+	r := newStandbyRoom(t)
+	r.sendOriginals(1)
+	r.runBatch(func() {
+		for _, p := range r.router.peers {
+			for _, u := range p.uplinks {
+				u.isResending, u.outage = true, &outage{copies: &uplink{newestCopyID: rtpstream.NewPacketID(53).ToCopy()}}
+			}
+		}
+	})
+	r.sendOriginals(5)
+	require.Equal(t, listNumbers(50, 55), r.numbers[releasedListenerIndex])
+	require.Equal(t, listNumbers(50, 50, 54, 55), r.numbers[listenerIndex])
+	r.requestAllPackets(listenerIndex)
+	require.ElementsMatch(t, listNumbers(50, 55), r.numbers[listenerIndex])
+}
+
 func TestStandbyForwardsCopiesOnlyWhileTheOwnerIsLate(t *testing.T) {
 	r := newStandbyRoom(t)
 	require.Empty(t, r.numbers[listenerIndex])

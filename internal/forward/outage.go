@@ -32,6 +32,8 @@ type outage struct {
 	nextRequestAt, firstPacketAt time.Time
 	// fetchedIndexes are those below pushedIndex that a subscriber has requested.
 	fetchedIndexes []uint64
+	// copies is the same track's uplink on the publisher's second transport, or nil.
+	copies *uplink
 }
 
 // repeatedPacket is sent in two datagrams.
@@ -40,7 +42,7 @@ type repeatedPacket struct{ rtcp.Packet }
 // startOutageRepair makes u request its outage. Only a downlink that continues its pin has a use for that.
 func (u *uplink) startOutageRepair() {
 	if !u.isResending {
-		u.isResending = true
+		u.isResending, u.outage.copies = true, u.findCopies()
 		if u.ExpectOutage(); u.Stream().IsVideo() && !u.peer.session.RepeatsDatagrams {
 			u.ExpectAcknowledgedPackets()
 		}
@@ -95,7 +97,7 @@ func (u *uplink) requestOutage() {
 
 func (u *uplink) finishResending() {
 	t := u.track
-	if u.isResending = false; t.source != u {
+	if u.isResending, u.outage.copies = false, nil; t.source != u {
 		return
 	}
 	if t.simulcast != nil {

@@ -69,6 +69,28 @@ func (u *uplink) isOnlyForRepairs(index uint64) bool {
 	return u.isResending && index < u.outage.pushedIndex && !slices.Contains(u.outage.fetchedIndexes, index)
 }
 
+// findCopies returns the uplink on which u's publisher has sent copies of its audio to this replica, or nil.
+func (u *uplink) findCopies() *uplink {
+	if stream := u.Stream(); !stream.IsVideo() {
+		for key, t := range u.peer.router.tracks {
+			if key.id == stream.TrackID && t.source != nil && t.source.peer.entry.IsReplaced && t.source.newestCopyID.IsCopy() {
+				return t.source
+			}
+		}
+	}
+	return nil
+}
+
+// isHedgedOutage reports whether the resent packet with id has been forwarded as a copy, on the second transports. A subscriber
+// that lacks it sees a gap, and asks for it.
+func (u *uplink) isHedgedOutage(id rtpstream.PacketID) bool {
+	if !u.isResending || u.outage.copies == nil || !id.IsValid() {
+		return false
+	}
+	newest := u.outage.copies.newestCopyID
+	return newest.IsCopy() && (newest.GetNumber()-id.GetNumber())%rtpstream.PacketNumberCount < maxReplayCount
+}
+
 // protectResentPacket makes d send packet twice if that belongs to an outage.
 func (d *downlink) protectResentPacket(packet *rtpstream.Packet) {
 	if d.track.source.isResending && d.Stream().IsVideo() && d.peer.session.RepeatsDatagrams && d.peer.router.maySendTwice() {

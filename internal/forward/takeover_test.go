@@ -192,6 +192,11 @@ func TestPlannedMovesLoseNoPacketAndNeedNoKeyframe(t *testing.T) {
 	}
 	c.requireAllPackets()
 	require.Equal(t, 4, c.auditNonces())
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, datagram := range slices.Concat(c.datagrams[:]...) {
+		require.NotEqualValues(t, advancePayloadType, datagram[1], "the Go SDK needs no advance packet")
+	}
 }
 
 func TestPausedReplicaThatWakesReusesNoNonce(t *testing.T) {
@@ -227,7 +232,7 @@ func TestDeadStandbyCostsNoPacketAndNoKeyframe(t *testing.T) {
 	c.sendPackets(20)
 	c.requireAllPackets()
 	c.requireNoKeyframeRequest()
-	require.Equal(t, 4, c.auditNonces())
+	require.Equal(t, 3, c.auditNonces(), "the reclaim skips the counter of the dead standby")
 }
 
 func TestNewMappingIsNotSilencedByASilentStandby(t *testing.T) {

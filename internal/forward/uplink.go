@@ -168,8 +168,11 @@ func (u *uplink) forwardPacket(packet rtpstream.Packet) {
 		s.receivePacket(u, packet)
 	}
 	var repairHorizon time.Duration
+	isHedged := u.isHedgedOutage(packet.ID)
 	for _, d := range u.track.downlinks {
-		if d.canSend() {
+		if isHedged && d.peer.mergesCopy(packet.ID) {
+			repairHorizon = rtpstream.MaxRepairAge
+		} else if d.canSend() {
 			d.forwardPacket(packet)
 			repairHorizon = max(repairHorizon, d.getRepairHorizon())
 		}

@@ -11,6 +11,8 @@ const (
 	// advancePayloadType is not negotiated, and advancePadding exceeds the packet's size (RFC 3550, appendix A.1).
 	advancePayloadType = 127
 	advancePadding     = 255
+	// maxAdvanceCount is the most by which a node advances a rollover counter at once: 1 at a takeover, and 2 after a lost standby.
+	maxAdvanceCount = 2
 	// fenceIndex is the highest SRTCP index.
 	fenceIndex = srtcpEncryptionFlag - 1
 )

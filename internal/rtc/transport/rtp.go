@@ -34,7 +34,9 @@ type Plaintext struct {
 	Packet rtpstream.Packet
 	// IsNewest is true if no packet of the stream with a higher index has arrived.
 	IsNewest bool
-	buffer   [udp.MaxDatagramBytes]byte
+	// FollowsAdvance is true for a stream's first packet under a rollover counter that another node has advanced.
+	FollowsAdvance bool
+	buffer         [udp.MaxDatagramBytes]byte
 }
 
 // EncryptRTP builds an SRTP packet that is sent at now in buffer, which needs a capacity of
@@ -100,12 +102,9 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 		return ErrMalformed
 	}
 	index := inbound.window.EstimateIndex(packet.SequenceNumber)
-	if !s.decryptPayload(datagram, headerBytes, index, plaintext) {
-		// The estimate is too low after 32,768 missed packets. Each failure tries one higher rollover counter.
-		index += (1 + inbound.failureCount%maxRolloverSearch) * rtpstream.SequenceNumberCount
-		inbound.failureCount++
-		if !s.decryptPayload(datagram, headerBytes, index, plaintext) {
-			return ErrUnauthenticated
+	if plaintext.FollowsAdvance = false; !s.decryptPayload(datagram, headerBytes, index, plaintext) {
+		if index, err = s.searchRollover(datagram, headerBytes, index, inbound, plaintext); err != nil {
+			return err
 		}
 	}
 	if !inbound.window.Accept(index) {
@@ -122,8 +121,6 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 	isValid, isNew := removePadding(packet), true
 	if s.FollowsAdvances && isValid {
 		index, isNew = inbound.acceptNumber(index)
-	} else if s.FollowsAdvances && packet.PayloadType == advancePayloadType {
-		inbound.ExpectOutage()
 	}
 	s.recordArrival(now, &packet.Header, stream.Extensions.TransportSequence)
 	if !isValid {
@@ -142,6 +139,23 @@ func (s *Session) ReceiveRTP(now time.Time, datagram []byte, inbound *Inbound, p
 	}
 	inbound.Receive(now, plaintext.Packet)
 	return nil
+}
+
+// searchRollover decrypts a datagram whose estimated index is too low, and returns its index.
+func (s *Session) searchRollover(datagram []byte, headerBytes int, estimate uint64, inbound *Inbound, plaintext *Plaintext) (index uint64, err error) {
+	for count := uint64(1); s.FollowsAdvances && count <= maxAdvanceCount; count++ {
+		if index = estimate + count*rtpstream.SequenceNumberCount; s.decryptPayload(datagram, headerBytes, index, plaintext) {
+			plaintext.FollowsAdvance = true
+			inbound.ExpectOutage()
+			return index, nil
+		}
+	}
+	// The estimate is also too low after 32,768 missed packets. Each failure tries one higher rollover counter.
+	index = estimate + (1+inbound.failureCount%maxRolloverSearch)*rtpstream.SequenceNumberCount
+	if inbound.failureCount++; !s.decryptPayload(datagram, headerBytes, index, plaintext) {
+		return 0, ErrUnauthenticated
+	}
+	return index, nil
 }
 
 // readPacket derives Packet from RTP, which has no padding.

@@ -79,6 +79,10 @@ func (c *Conn) MoveToNode(node Node) {
 // GetSourceName returns the name of the node that has sent the current packet. It may be called only in OnPacket.
 func (c *Conn) GetSourceName() string { return c.reader.source.Name }
 
+// IsFirstAfterMove reports whether the current packet is its stream's first since a node has taken the transport over. It may
+// be called only in OnPacket.
+func (c *Conn) IsFirstAfterMove() bool { return c.reader.followsAdvance }
+
 // dialStandby replaces the socket of s. The caller does not hold the mutex.
 func (c *Conn) dialStandby(ctx context.Context, s *standbyPath, network string, candidateIndex int) {
 	socket, err := c.dialCandidate(ctx, network, s.node.Candidates[candidateIndex])
