@@ -23,13 +23,21 @@ func (m *mover) searchForClaimer() {
 	if !m.leases.HasOutage(m.now) || m.uptime < m.nextClaimerSearchAt || len(m.peers) == 0 {
 		return
 	}
-	m.nextClaimerSearchAt = m.uptime + sweepInterval
-	peer := m.peers[(placement.Hash(m.self.Incarnation)+uint64(m.uptime/sweepInterval))%uint64(len(m.peers))].Node
-	if m.hasDegradedTimedOut() && len(m.running) > 0 {
+	if m.nextClaimerSearchAt = m.uptime + sweepInterval; !m.hasDegradedTimedOut() && m.degraded {
+		m.nextClaimerSearchAt = min(m.nextClaimerSearchAt, m.degradedChangedAt+lease.OutageTimeout)
+	}
+	// Without the store, this node still lists the peers that have failed since.
+	peers := preferNodes(m.peers, isUnsuspected)
+	m.claimerSearchCount++
+	peer := peers[(placement.Hash(m.self.Incarnation)+m.claimerSearchCount)%uint64(len(peers))].Node
+	if m.hasDegradedTimedOut() && (len(m.running) > 0 || len(m.listActivatedRooms()) > 0) {
 		m.host.pollClaimers(peer)
 	}
 	handover := Handover{Reason: store.ClaimOrphan}
-	for _, name := range slices.Sorted(maps.Keys(m.directory.roomsByOwner[m.self.Incarnation])) {
+	// Only a peer may have told of a claim whose reply was lost.
+	names := slices.AppendSeq(slices.Collect(maps.Keys(m.directory.roomsByOwner[m.self.Incarnation])), maps.Keys(m.directory.ahead))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
 		if entry := m.directory.getOwner(name); entry.Owner == m.self && m.running[name] == nil {
 			handover.Rooms = append(handover.Rooms, RoomID{Name: name, Epoch: entry.Epoch})
 		}
@@ -37,6 +45,16 @@ func (m *mover) searchForClaimer() {
 	if len(handover.Rooms) > 0 {
 		m.handovers = append(m.handovers, SendHandover{Target: peer, Handover: handover})
 	}
+}
+
+// listActivatedRooms returns the rooms whose standby has activated on this node, and has yet to claim.
+func (m *mover) listActivatedRooms() (ids []RoomID) {
+	for _, name := range slices.Sorted(maps.Keys(m.pendingReplicas)) {
+		if local := m.replicas[name]; local.number != 0 && local.claimReason != "" {
+			ids = append(ids, RoomID{Name: name, Epoch: local.epoch})
+		}
+	}
+	return ids
 }
 
 // pollClaimers asks the standbys and peer whether they can claim.
@@ -48,9 +66,16 @@ func (a *Agent) pollClaimers(peer store.Node) {
 }
 
 // handOverIfDegraded takes a node that can claim. It gets the rooms whose standby it is, and replaces the standbys that cannot claim.
+// It also gets the rooms that this node has activated, whose clients have media and therefore search only slowly.
 func (m *mover) handOverIfDegraded(claimer *feedTarget) {
 	if !m.hasDegradedTimedOut() {
 		return
+	}
+	for _, id := range m.listActivatedRooms() {
+		if m.directory.getOwner(id.Name).Owner != claimer.node {
+			handover := m.handovers.getHandover(claimer.node, store.ClaimOrphan)
+			handover.Rooms = append(handover.Rooms, id)
+		}
 	}
 	for _, running := range m.listRunning() {
 		switch standby := running.standby; {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/capacity"
+	"github.com/wovenleaf/rsfu/internal/cluster/lease"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/replica"
 	"github.com/wovenleaf/rsfu/internal/store"
@@ -100,7 +101,7 @@ func (r *router) routeHello(name string, held *heldHello, needs *routeNeeds) (do
 		r.refuseHello(held, room.NewTokenExpiredError(held.Claims))
 	case entry.Epoch == 0:
 		r.refuseHello(held, protocol.Errorf(protocol.CodeSessionNotFound, "room does not exist"))
-	case entry.Owner.URL != r.self.URL && !slices.Contains(held.Hello.Suspects, entry.Owner.Incarnation):
+	case entry.Owner.URL != r.self.URL && !slices.Contains(held.Hello.Suspects, entry.Owner.Incarnation) && !r.hasLostStore(entry.Owner):
 		r.replyToHello(held, buildRedirect(entry.Ownership))
 	case !r.canClaim(entry):
 		if !r.isExiting && r.takeovers.addWaitingSession(entry.Ownership, held.waitingClient).mayAnswer(r.uptime) {
@@ -113,6 +114,11 @@ func (r *router) routeHello(name string, held *heldHello, needs *routeNeeds) (do
 		return claim == nil && r.tunnelIfUnheard(entry.Owner, held)
 	}
 	return true
+}
+
+// hasLostStore reports whether the lease of owner is old enough for a claim. A redirect would end this node's chance to make that.
+func (r *router) hasLostStore(owner store.Node) bool {
+	return r.leases.FindLapse(owner.Incarnation, lease.OutageTimeout) != nil
 }
 
 // admitJoin delivers a join once the CPU time that the running rooms leave allows it.

@@ -21,7 +21,9 @@ func TestKnownIssueActivatedStandbyNamesNoSuccessorInAStoreOutage(t *testing.T) 
 	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
 	f.advanceTime(time.Minute)
 	require.Len(t, filterRoomInputs[replica.Activate](f), 1)
-	require.Empty(t, filterEffects[cluster.SendFeed](f))
+	for _, send := range filterEffects[cluster.SendFeed](f) {
+		require.Empty(t, send.Feed.Rooms)
+	}
 }
 
 // Video stays on the previous owner until its next keyframe, so a later keyframe loses the packets before it.

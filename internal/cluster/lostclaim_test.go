@@ -73,3 +73,46 @@ func TestOwnerForwardsAfterALostReplyToAClaimThatHasFencedItsOwnWrite(t *testing
 	require.Empty(t, filterRoomInputs[replica.Stop](f))
 	require.Len(t, filterRoomInputs[replica.Activate](f), 1)
 }
+
+// The watch of a node without the store delivers nothing, so only a peer tells it of its own claim.
+func TestRoomOfALostClaimIsOfferedOnlyToPeersThatAreNotSuspected(t *testing.T) {
+	f := newLostClaimFixture(t)
+	f.isWatchStalled = true
+	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation})
+	id := f.loseClaimReply(localNode)
+	f.stepAgent(cluster.Exchange{Incarnation: localNode.Incarnation, Sender: peerB.Incarnation, Ownerships: []store.Ownership{f.readOwnership()}})
+	f.advanceTime(4 * time.Second)
+	sends := filterEffects[cluster.SendHandover](f)
+	require.Greater(t, len(sends), 1)
+	for _, send := range sends {
+		require.Equal(t, cluster.SendHandover{Target: peerB, Handover: cluster.Handover{Reason: store.ClaimOrphan, Rooms: []cluster.RoomID{id}}}, send)
+	}
+}
+
+func TestActivatedStandbyWithoutTheStoreAsksAPeerThatHasItToClaim(t *testing.T) {
+	for _, hasPeerStore := range []bool{false, true} {
+		f := newFixture(t, peerA, peerB)
+		f.setReachablePeers([]store.Node{peerA, peerB}, 2)
+		id := f.becomeStandby(roomName, peerA)
+		f.renewalsFail, f.claimsFail, f.canStandbyClaim = true, true, hasPeerStore
+		f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
+		f.advanceTime(2800 * time.Millisecond)
+		var expected []cluster.SendHandover
+		if hasPeerStore {
+			expected = append(expected, cluster.SendHandover{Target: peerB, Handover: cluster.Handover{Reason: store.ClaimOrphan, Rooms: []cluster.RoomID{id}}})
+		}
+		require.Equal(t, expected, filterEffects[cluster.SendHandover](f))
+	}
+}
+
+func TestHelloIsNotRedirectedToAnOwnerThatHasLostTheStore(t *testing.T) {
+	f := newFixture(t, peerA)
+	f.setOwner(peerA, store.ClaimCrash)
+	f.renewingPeers = nil
+	f.advanceTime(time.Second)
+	require.NotNil(t, f.getLastMessage(f.sendResume()).Redirect)
+	f.advanceTime(2200 * time.Millisecond)
+	require.Nil(t, f.getLastMessage(f.sendResume()).Redirect)
+	f.advanceTime(500 * time.Millisecond)
+	f.requireClaim(store.ClaimIsolated)
+}

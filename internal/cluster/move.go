@@ -42,6 +42,7 @@ type mover struct {
 	drain               *planner.Drain
 	drainCommands       drainHistory
 	nextClaimerSearchAt time.Duration
+	claimerSearchCount  uint64
 }
 
 type moverHost interface {

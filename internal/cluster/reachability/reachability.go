@@ -62,8 +62,8 @@ type Monitor struct {
 }
 
 type sessionRecord struct {
-	// heardAt is the time of the last message, and packetAt that of the last RecordPacket.
-	heardAt, packetAt time.Time
+	// heardAt is the time of the last message. RecordPacket has been called without a reportGap from packetsSince to packetAt.
+	heardAt, packetsSince, packetAt time.Time
 	// Other nodes have reported the session from waitingSince to reportedAt.
 	waitingSince, reportedAt time.Time
 	// isGranted tells that the session has been granted a relay since waitingSince and heardAt.
@@ -74,6 +74,10 @@ type sessionRecord struct {
 func (m *Monitor) RecordMessage(now time.Time, hash room.SecretHash, isTunneled bool) {
 	m.trimSessions(now)
 	record := m.sessions[hash]
+	if isTunneled && record.isGranted {
+		// This is the Hello that has waited. If its client must send another, that does not show it to be slow.
+		record.reportedAt = time.Time{}
+	}
 	record.heardAt, record.isGranted = now, false
 	if m.sessions[hash] = record; !isTunneled {
 		m.heardAt = now
@@ -82,10 +86,13 @@ func (m *Monitor) RecordMessage(now time.Time, hash room.SecretHash, isTunneled 
 
 // RecordPacket notes that the media of the session with hash still arrives, although its messages have stopped.
 func (m *Monitor) RecordPacket(now time.Time, hash room.SecretHash) {
-	if record, isKnown := m.sessions[hash]; isKnown {
-		record.packetAt = now
-		m.sessions[hash] = record
+	m.trimSessions(now)
+	record := m.sessions[hash]
+	if now.Sub(record.packetAt) >= reportGap {
+		record.packetsSince = now
 	}
+	record.packetAt = now
+	m.sessions[hash] = record
 }
 
 // RecordDatagram takes the time at which the media port has last read a datagram.
@@ -137,7 +144,12 @@ func (r sessionRecord) needsRelay(now time.Time, nodeSilence time.Duration) bool
 	silence, wait := now.Sub(r.heardAt), now.Sub(r.waitingSince)
 	switch {
 	case silence-wait >= slowClientTimeout:
-		return wait >= dialDelay
+		// A client has been dialing for at least as long as its packets have arrived. No other client's handshake delays it at a silent node.
+		dialDuration := wait
+		if now.Sub(r.packetAt) < reportGap {
+			dialDuration = max(wait, now.Sub(r.packetsSince))
+		}
+		return dialDuration >= dialDelay && wait >= relayDelay || min(wait, nodeSilence) >= dialDelay/2
 	case silence < wait || r.packetAt.After(r.heardAt):
 		return silence >= slowClientTimeout
 	case nodeSilence >= NodeSilenceTimeout:
@@ -157,6 +169,6 @@ func (m *Monitor) trimSessions(now time.Time) {
 	}
 	m.trimmedAt = now
 	maps.DeleteFunc(m.sessions, func(_ room.SecretHash, record sessionRecord) bool {
-		return now.Sub(record.heardAt) >= slowClientTimeout && now.Sub(record.reportedAt) >= reportGap
+		return now.Sub(record.heardAt) >= slowClientTimeout && min(now.Sub(record.reportedAt), now.Sub(record.packetAt)) >= reportGap
 	})
 }

@@ -23,17 +23,21 @@ func TestTimeUntilAWaitingClientNeedsARelay(t *testing.T) {
 	for name, test := range map[string]struct {
 		heardUntil, lateUntil                  time.Duration
 		isNodeSilent, sendsMedia, isOverloaded bool
+		mediaDelay                             time.Duration
 		expected                               time.Duration
 	}{
-		"path broke":                 {heardUntil: -500 * ms, expected: 200 * ms},
-		"path broke after a ping":    {heardUntil: -100 * ms, expected: 500 * ms},
-		"no client reaches the node": {heardUntil: -500 * ms, isNodeSilent: true, expected: 500 * ms},
-		"join or return":             {heardUntil: -time.Hour, expected: 2 * time.Second},
-		"slow client":                {heardUntil: 100 * ms, expected: 3100 * ms},
-		"media still arrives":        {heardUntil: -time.Second, sendsMedia: true, expected: 2 * time.Second},
-		"late handshakes":            {heardUntil: -500 * ms, lateUntil: 3 * time.Second, expected: 5 * time.Second},
-		"overloaded owner":           {heardUntil: -500 * ms, isOverloaded: true, expected: 6 * time.Second},
-		"client still pings":         {heardUntil: time.Hour, expected: never},
+		"path broke":                  {heardUntil: -500 * ms, expected: 200 * ms},
+		"path broke after a ping":     {heardUntil: -100 * ms, expected: 500 * ms},
+		"no client reaches the node":  {heardUntil: -500 * ms, isNodeSilent: true, expected: 500 * ms},
+		"join or return":              {heardUntil: -time.Hour, expected: 2 * time.Second},
+		"join at a silent node":       {heardUntil: -time.Hour, isNodeSilent: true, expected: time.Second},
+		"return whose media is first": {heardUntil: -time.Hour, sendsMedia: true, mediaDelay: 4700 * ms, expected: 1700 * ms},
+		"only media for seconds":      {heardUntil: -4 * time.Second, sendsMedia: true, expected: 200 * ms},
+		"slow client":                 {heardUntil: 100 * ms, expected: 3100 * ms},
+		"media still arrives":         {heardUntil: -time.Second, sendsMedia: true, expected: 2 * time.Second},
+		"late handshakes":             {heardUntil: -500 * ms, lateUntil: 3 * time.Second, expected: 5 * time.Second},
+		"overloaded owner":            {heardUntil: -500 * ms, isOverloaded: true, expected: 6 * time.Second},
+		"client still pings":          {heardUntil: time.Hour, expected: never},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var monitor reachability.Monitor
@@ -49,7 +53,7 @@ func TestTimeUntilAWaitingClientNeedsARelay(t *testing.T) {
 				if test.isOverloaded {
 					monitor.RecordOverload(now)
 				}
-				if test.sendsMedia {
+				if test.sendsMedia && offset+5*time.Second >= test.mediaDelay {
 					monitor.RecordPacket(now, alice)
 				}
 				if !test.isNodeSilent {
@@ -101,4 +105,18 @@ func TestTunnelsAndTransportsShareOneBudget(t *testing.T) {
 		require.True(t, monitor.TryGrantRelay(now))
 	}
 	require.False(t, monitor.TryGrantRelay(now))
+}
+
+func TestClientThatRepeatsItsTunneledHelloIsNotTreatedAsSlow(t *testing.T) {
+	var monitor reachability.Monitor
+	var grantTimes []time.Duration
+	monitor.RecordMessage(start.Add(-time.Second), alice, false)
+	for offset := time.Duration(0); offset < time.Second; offset += step {
+		now := start.Add(offset)
+		if monitor.RecordDatagram(now); len(monitor.AnswerProbe(now, []room.SecretHash{alice}).Unheard) > 0 {
+			grantTimes = append(grantTimes, offset)
+			monitor.RecordMessage(now, alice, true)
+		}
+	}
+	require.Equal(t, []time.Duration{200 * time.Millisecond, 800 * time.Millisecond}, grantTimes)
 }

@@ -18,7 +18,7 @@ func (c *Client) handleActivation(l *link, activation protocol.Activation) {
 	l.activation = activation
 	c.observeEpoch(activation.Epoch)
 	if activation.Epoch == c.epoch {
-		c.promotionDeadline = c.uptime + promotionTimeout
+		c.promotionDeadline, c.promotedIncarnation = c.uptime+promotionTimeout, l.node.Incarnation
 	}
 }
 
@@ -37,7 +37,7 @@ func (c *Client) handleNewOwner(owner protocol.Redirect) {
 	case owner.Epoch < c.epoch, owner.Epoch == c.epoch && c.primary != nil:
 	case l != nil && l.connection != nil && l.node == owner.Node:
 		c.observeEpoch(owner.Epoch)
-		c.promotionDeadline = c.uptime + promotionTimeout
+		c.promotionDeadline, c.promotedIncarnation = c.uptime+promotionTimeout, l.node.Incarnation
 	default:
 		c.followRedirect(owner)
 	}

@@ -76,8 +76,9 @@ type Client struct {
 	search         *search
 	// keptAliveAt is the last time at which the session's resume window is known to have restarted.
 	keptAliveAt time.Time
-	// promotionDeadline ends the wait for a replica that is taking the room over.
-	promotionDeadline time.Duration
+	// promotionDeadline ends the wait for the replica on the node promotedIncarnation, which is taking the room over.
+	promotionDeadline   time.Duration
+	promotedIncarnation string
 	// probeStartedAt is the time of the last NetworkChanged at which the owner was responsive, or nil.
 	probeStartedAt *time.Duration
 

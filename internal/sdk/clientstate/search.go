@@ -96,6 +96,10 @@ func (c *Client) startSearch(isRedirected bool) {
 		}
 		addLikelyTarget(c.welcome.Node.URL, roleOwner, isRedirected)
 		c.search.addSuspect(c.welcome.Node.Incarnation)
+		if c.promotionDeadline != 0 {
+			// That node has had promotionTimeout for its Welcome, so a redirect to it would not help.
+			c.search.addSuspect(c.promotedIncarnation)
+		}
 		urls = slices.Concat(c.welcome.FallbackURLs, urls)
 		if slices.Index(c.welcome.FallbackURLs, c.welcome.RecoveryURL) == 1 && !isRedirected && !c.isProbing() {
 			c.search.sweep.startWithRecoveryNode(c.primary != nil && c.primary.isIsolated)
@@ -153,9 +157,10 @@ func (c *Client) needsOwner() bool {
 	return c.search != nil && c.search.onlyURL == ""
 }
 
-// isServed reports whether a replica that is not cut off from the cluster sends media or messages.
+// isServed reports whether a replica that is neither retiring nor cut off from the cluster sends media or messages.
 func (c *Client) isServed() bool {
-	return (c.isMediaFlowing() || c.hasReceivedWithin(c.activeLink, silenceTimeout)) && (c.primary == nil || !c.primary.isDegraded)
+	isRetiring := c.activeLink != nil && c.activeLink.activation.Epoch < c.epoch
+	return (c.isMediaFlowing() || c.hasReceivedWithin(c.activeLink, silenceTimeout)) && !isRetiring && (c.primary == nil || !c.primary.isDegraded)
 }
 
 func (c *Client) advanceSearch() {
@@ -292,6 +297,10 @@ func (c *Client) followRedirect(redirect protocol.Redirect) {
 	if target := c.search.addTarget(redirect.Node.URL); hasNewEpoch || target.incarnation != redirect.Node.Incarnation {
 		target.incarnation, target.awaitedAt, target.nextDialAt = redirect.Node.Incarnation, c.uptime, c.uptime
 		target.role, target.dialCount = roleOwner, 0
+		// Until target is a suspect, the node that answers would only repeat the redirect.
+		if contact := c.search.findTarget(c.search.contactURL); contact != nil && contact != target {
+			contact.nextDialAt = max(contact.nextDialAt, c.uptime+silenceTimeout)
+		}
 	}
 }
 

@@ -81,6 +81,10 @@ func (c *client) canReach(target *host) bool {
 	return c.outages+*c.partitions[target]+target.clientPartitions == 0
 }
 
+func (c *client) canSignal(target *host) bool {
+	return c.canReach(target) && target.signalingPartitions == 0
+}
+
 // severSockets makes every socket go silent without closing.
 func (c *client) severSockets() {
 	for _, conn := range c.connections {

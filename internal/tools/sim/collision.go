@@ -37,7 +37,7 @@ func (c *client) advanceCollisionTimer() {
 	timer.isClockRunning = !c.dead && c.pauses == 0
 	if isServedByOwner {
 		timer.reconnectTime = 0
-	} else if !c.canReachCommittingNode() {
+	} else if c.world.boundsReconnects || !c.canReachCommittingNode() {
 		timer.discardReconnect()
 	}
 	if !timer.offerPending && !timer.isRebuilding && max(timer.attachedAt, timer.transitionedAt) < now {

@@ -73,7 +73,7 @@ type connection struct {
 }
 
 func (c *client) dialHost(generation uint64, target *host) *connection {
-	path := pipe{world: c.world, maxLatency: c.latency, isBlocked: func() bool { return !c.canReach(target) }}
+	path := pipe{world: c.world, maxLatency: c.latency, isBlocked: func() bool { return !c.canSignal(target) }}
 	path.delay = c.world.regions.getDelay(getRoomRegion(c.claims.Room), target.region)
 	conn := &connection{client: c, generation: generation, up: path, down: path}
 	conn.up.send(func() {

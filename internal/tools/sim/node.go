@@ -35,6 +35,8 @@ type host struct {
 	startCount                                                     int
 	storePartitions, peerPartitions, clientPartitions, watchStalls faultCount
 	heartbeatPartitions                                            faultCount
+	// signalingPartitions block every client's WebSockets, and not its media.
+	signalingPartitions faultCount
 	// storeReplyLosses let every store request commit and time out, as a link slower than storeTimeout does.
 	storeReplyLosses faultCount
 }

@@ -92,12 +92,12 @@ func (c *client) canReachCommittingNode() bool {
 	}
 	if ownership, _ := w.store.GetOwnership(context.Background(), c.claims.Room); ownership.Epoch != 0 {
 		if owner := w.findHost(ownership.Owner.URL); owner.node.self == ownership.Owner && canCommit(owner) {
-			return c.canReach(owner)
+			return c.canSignal(owner)
 		}
 	}
 	return slices.ContainsFunc(w.hosts, func(h *host) bool {
 		// A node needs its watch to start, and to read the other nodes' records.
-		return canCommit(h) && c.canReach(h) && h.watchStalls == 0 && !h.node.agent.Status().Draining
+		return canCommit(h) && c.canSignal(h) && h.watchStalls == 0 && !h.node.agent.Status().Draining
 	})
 }
 

@@ -51,7 +51,7 @@ func (w *world) drawHostCount() int {
 	if w.regions.nodesPerRegion > 0 {
 		return regionCount * w.regions.nodesPerRegion
 	}
-	return 2 + w.random.IntN(3)
+	return 2 + w.extraHostCount + w.random.IntN(3)
 }
 
 // formatRegion returns "" in a run without regions.

@@ -59,6 +59,10 @@ type world struct {
 	// moving is nil in a run without the moving transport.
 	moving  *movingSettings
 	regions regionLayout
+	// extraHostCount is added to the drawn number of hosts in a run without regions.
+	extraHostCount int
+	// boundsReconnects tells that the run has its own limit for reconnects, which then do not count toward a collision's.
+	boundsReconnects bool
 }
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.

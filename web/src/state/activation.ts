@@ -16,7 +16,12 @@ export function handleActivation(client: Client, link: Link, activation: Activat
   if (!activation || compareActivations(activation, link.activation) <= 0) return;
   link.activation = activation;
   observeEpoch(client, activation.epoch);
-  if (activation.epoch === client.epoch) client.promotionDeadline = client.uptime + PROMOTION_TIMEOUT_MS;
+  if (activation.epoch === client.epoch) awaitPromotion(client, link);
+}
+
+function awaitPromotion(client: Client, link: Link): void {
+  client.promotionDeadline = client.uptime + PROMOTION_TIMEOUT_MS;
+  client.promotedIncarnation = link.node.incarnation;
 }
 
 /** Waits for the welcome on an existing link to the new owner, or else looks for that node. */
@@ -26,7 +31,7 @@ export function handleNewOwner(client: Client, owner: Redirect): void {
   const link = client.links.get(node.url);
   if (link?.connection && link.node.incarnation === node.incarnation) {
     observeEpoch(client, epoch);
-    client.promotionDeadline = client.uptime + PROMOTION_TIMEOUT_MS;
+    awaitPromotion(client, link);
   } else {
     followRedirect(client, owner);
   }

@@ -63,6 +63,8 @@ export interface Client {
   keptAliveTime: number;
   /** Ends the wait for a replica that is taking the room over. */
   promotionDeadline: number;
+  /** The node of that replica. */
+  promotedIncarnation?: string | undefined;
   /** The time of the last `networkChanged` at which the owner was responsive. */
   probeStartedAt: number;
   /** The time of the first wrong-cluster refusal with each code, since the last ordinary message. */

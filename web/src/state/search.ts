@@ -78,6 +78,8 @@ function createSearch(client: Client, { isRedirected = false, delay = 0 } = {}):
   addLikelyTarget(welcome?.relay_url, "standby", isRedirected);
   addLikelyTarget(welcome?.node.url ?? seeds[0], "owner", isRedirected);
   addSuspect(search, welcome?.node.incarnation);
+  // That node has had time for its welcome, so a redirect to it would not help.
+  if (client.promotionDeadline !== 0) addSuspect(search, client.promotedIncarnation);
   for (const url of [...(welcome?.fallback_urls ?? []), ...seeds]) addTarget(search, url);
   if (welcome?.recovery_url && welcome.fallback_urls?.[1] === welcome.recovery_url && !isRedirected && !isProbing(client)) {
     startWithRecoveryNode(search.sweep, client.primary?.isIsolated === true);
@@ -160,6 +162,9 @@ export function followRedirect(client: Client, { node, epoch = 0 }: Redirect): v
     target.awaitedAt = target.nextDialAt = client.uptime;
     target.role = "owner";
     target.dialCount = 0;
+    // Until `target` is a suspect, the node that answers would only repeat the redirect.
+    const contact = client.search.targets.get(client.search.contact?.url ?? "");
+    if (contact && contact !== target) contact.nextDialAt = Math.max(contact.nextDialAt, client.uptime + SILENCE_TIMEOUT_MS);
   }
 }
 

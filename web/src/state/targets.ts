@@ -37,10 +37,12 @@ export function needsHello(client: Client, url: string): boolean {
   return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || (isPrimary(client, link) && isProbing(client));
 }
 
-/** Reports whether a replica that is not cut off from the cluster sends media or messages. */
+/** Reports whether a replica that is neither retiring nor cut off from the cluster sends media or messages. */
 export function isServed(client: Client): boolean {
+  const { activeLink, epoch, primary } = client;
+  const isRetiring = activeLink !== undefined && activeLink.activation.epoch < epoch;
   return (
-    (isMediaFlowing(client) || hasReceivedWithin(client, client.activeLink, SILENCE_TIMEOUT_MS)) && !client.primary?.isDegraded
+    (isMediaFlowing(client) || hasReceivedWithin(client, activeLink, SILENCE_TIMEOUT_MS)) && !isRetiring && !primary?.isDegraded
   );
 }
 

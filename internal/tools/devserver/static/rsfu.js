@@ -2202,7 +2202,9 @@ function needsHello(client, url) {
   return !hasReceivedWithin(client, link, SILENCE_TIMEOUT_MS) || isPrimary(client, link) && isProbing(client);
 }
 function isServed(client) {
-  return (isMediaFlowing(client) || hasReceivedWithin(client, client.activeLink, SILENCE_TIMEOUT_MS)) && !client.primary?.isDegraded;
+  const { activeLink, epoch, primary } = client;
+  const isRetiring = activeLink !== void 0 && activeLink.activation.epoch < epoch;
+  return (isMediaFlowing(client) || hasReceivedWithin(client, activeLink, SILENCE_TIMEOUT_MS)) && !isRetiring && !primary?.isDegraded;
 }
 function addJitter({ config }, delay) {
   return delay * (1 + config.getRandom() / 2);
@@ -2338,6 +2340,7 @@ function createSearch(client, { isRedirected = false, delay = 0 } = {}) {
   addLikelyTarget(welcome?.relay_url, "standby", isRedirected);
   addLikelyTarget(welcome?.node.url ?? seeds[0], "owner", isRedirected);
   addSuspect(search, welcome?.node.incarnation);
+  if (client.promotionDeadline !== 0) addSuspect(search, client.promotedIncarnation);
   for (const url of [...welcome?.fallback_urls ?? [], ...seeds]) addTarget(search, url);
   if (welcome?.recovery_url && welcome.fallback_urls?.[1] === welcome.recovery_url && !isRedirected && !isProbing(client)) {
     startWithRecoveryNode(search.sweep, client.primary?.isIsolated === true);
@@ -2404,6 +2407,8 @@ function followRedirect(client, { node, epoch = 0 }) {
     target.awaitedAt = target.nextDialAt = client.uptime;
     target.role = "owner";
     target.dialCount = 0;
+    const contact = client.search.targets.get(client.search.contact?.url ?? "");
+    if (contact && contact !== target) contact.nextDialAt = Math.max(contact.nextDialAt, client.uptime + SILENCE_TIMEOUT_MS);
   }
 }
 function failAttempt(client, failed, refusal) {
@@ -2446,7 +2451,11 @@ function handleActivation(client, link, activation) {
   if (!activation || compareActivations(activation, link.activation) <= 0) return;
   link.activation = activation;
   observeEpoch(client, activation.epoch);
-  if (activation.epoch === client.epoch) client.promotionDeadline = client.uptime + PROMOTION_TIMEOUT_MS;
+  if (activation.epoch === client.epoch) awaitPromotion(client, link);
+}
+function awaitPromotion(client, link) {
+  client.promotionDeadline = client.uptime + PROMOTION_TIMEOUT_MS;
+  client.promotedIncarnation = link.node.incarnation;
 }
 function handleNewOwner(client, owner) {
   const { node, epoch = 0 } = owner;
@@ -2454,7 +2463,7 @@ function handleNewOwner(client, owner) {
   const link = client.links.get(node.url);
   if (link?.connection && link.node.incarnation === node.incarnation) {
     observeEpoch(client, epoch);
-    client.promotionDeadline = client.uptime + PROMOTION_TIMEOUT_MS;
+    awaitPromotion(client, link);
   } else {
     followRedirect(client, owner);
   }

@@ -1,0 +1,36 @@
+package sim_test
+
+import (
+	"flag"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wovenleaf/rsfu/internal/tools/sim"
+)
+
+var overlapSeedCount = flag.Uint64("overlap-seeds", 150, "number of seeds of TestRoomsAreServedSoonAfterOverlappingFaults")
+
+func TestRoomsAreServedSoonAfterOverlappingFaults(t *testing.T) {
+	if *trace {
+		require.NoError(t, sim.RunOverlappingFaults(*firstSeed, os.Stdout).Violation)
+		return
+	}
+	var mutex sync.Mutex
+	var gaps []int
+	runSeeds(t, func(seed uint64, trace io.Writer) sim.Result {
+		result := sim.RunOverlappingFaults(seed, trace)
+		mutex.Lock()
+		defer mutex.Unlock()
+		gaps = append(gaps, result.Counts["milliseconds without an owner"])
+		return result
+	}, *overlapSeedCount, []string{"tunnel opened", "claim: isolated", "claim: unreachable"})
+	slices.Sort(gaps)
+	getPercentile := func(percent int) int { return gaps[(len(gaps)-1)*percent/100] }
+	t.Logf("longest time without an owner: p50 %d ms, p90 %d ms, p99 %d ms, max %d ms", getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100))
+	require.Less(t, getPercentile(90), 5000, "p90 must meet the restore deadline of check 3")
+}
