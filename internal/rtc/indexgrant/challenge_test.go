@@ -14,9 +14,9 @@ const srtcpWindowSize = 128
 // challengeWindow accepts an index again, which only adds schedules.
 type challengeWindow struct{ highestIndex uint32 }
 
-func (sys *challengeWindow) acceptIndex(index uint32) bool {
-	sys.highestIndex = max(sys.highestIndex, index)
-	return sys.highestIndex-index < srtcpWindowSize
+func (w *challengeWindow) acceptIndex(index uint32) bool {
+	w.highestIndex = max(w.highestIndex, index)
+	return w.highestIndex-index < srtcpWindowSize
 }
 
 func (sys *system) sendChallenge(address int) {
