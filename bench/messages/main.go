@@ -58,28 +58,16 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context, o options, output io.Writer) error {
-	directory, err := os.MkdirTemp("", "rsfu-messages-bench-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	if o.Binary == "" {
-		if o.Binary, err = localcluster.BuildBinary(ctx, directory); err != nil {
-			return fmt.Errorf("--binary is not set: %w", err)
-		}
-	}
-	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: o.Binary, Directory: directory, NodeCount: 3, StoreMemberCount: 3})
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
 	if len(o.Cases) == 0 {
 		o.Cases = []string{"durable", "lossy", "history", "flood", "takeover", "storage", "attributes", "groups"}
 	}
-	for _, name := range o.Cases {
-		if err := runByCase[name](&benchmark{options: o, cluster: cluster, output: output}, ctx); err != nil {
-			return fmt.Errorf("case %s: %w", name, err)
+	config := localcluster.Config{Binary: o.Binary, NodeCount: 3, StoreMemberCount: 3}
+	return localcluster.RunTemporary(ctx, config, func(cluster *localcluster.Cluster, _ localcluster.Config) error {
+		for _, name := range o.Cases {
+			if err := runByCase[name](&benchmark{options: o, cluster: cluster, output: output}, ctx); err != nil {
+				return fmt.Errorf("case %s: %w", name, err)
+			}
 		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -45,27 +45,16 @@ func main() {
 }
 
 func runBenchmark(ctx context.Context, o options, output io.Writer) error {
-	directory, err := os.MkdirTemp("", "rsfu-record-bench-")
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
-	if o.Binary == "" {
-		if o.Binary, err = localcluster.BuildBinary(ctx, directory); err != nil {
-			return fmt.Errorf("--binary is not set: %w", err)
+	config := localcluster.Config{Binary: o.Binary, NodeCount: 3, StoreMemberCount: 1}
+	return localcluster.RunTemporary(ctx, config, func(cluster *localcluster.Cluster, config localcluster.Config) error {
+		o.Binary = config.Binary
+		b := &benchmark{options: o, cluster: cluster, directory: config.Directory, output: output}
+		defer b.stopProcesses()
+		for _, step := range []func(context.Context) error{b.startLessons, b.measureStart, b.measureSteadyState, b.measureTakeovers, b.checkFiles, b.measureCompose} {
+			if err := step(ctx); err != nil {
+				return err
+			}
 		}
-	}
-	cluster, err := localcluster.Start(ctx, localcluster.Config{Binary: o.Binary, Directory: directory, NodeCount: 3, StoreMemberCount: 1})
-	if err != nil {
-		return err
-	}
-	defer cluster.Close()
-	b := &benchmark{options: o, cluster: cluster, directory: directory, output: output}
-	defer b.stopProcesses()
-	for _, step := range []func(context.Context) error{b.startLessons, b.measureStart, b.measureSteadyState, b.measureTakeovers, b.checkFiles, b.measureCompose} {
-		if err := step(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/distribution"
 )
@@ -83,7 +84,7 @@ func retryRequest(ctx context.Context, request func() error) (retryCount int64, 
 	for deadline := time.Now().Add(retryTimeout); ; retryCount++ {
 		err := request()
 		isFinal := err == nil || errors.Is(err, store.ErrFenced) || errors.Is(err, store.ErrStoreLost)
-		if isFinal || time.Now().After(deadline) || !sleepUntil(ctx, time.Now().Add(retryInterval)) {
+		if isFinal || time.Now().After(deadline) || !sleep.For(ctx, retryInterval) {
 			return retryCount, err
 		}
 	}

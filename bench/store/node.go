@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore"
 )
@@ -60,7 +61,7 @@ func (n *simulatedNode) runPeriodicRequests(ctx context.Context, leaseCount int,
 	// Like a real node, this neither waits for the previous response nor repeats a failed request.
 	schedule := func(kind operation, interval time.Duration, request func() error) {
 		requests.Go(func() {
-			for dueTime := time.Now().Add(rand.N(interval)); dueTime.Before(endTime) && sleepUntil(ctx, dueTime); dueTime = dueTime.Add(interval) {
+			for dueTime := time.Now().Add(rand.N(interval)); dueTime.Before(endTime) && sleep.For(ctx, time.Until(dueTime)); dueTime = dueTime.Add(interval) {
 				requests.Go(func() { n.meter.recordResult(kind, dueTime, request()) })
 			}
 		})

@@ -6,6 +6,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 const progressInterval = 10 * time.Second
@@ -44,7 +46,7 @@ func measureWorkload(ctx context.Context, load *workload, target *targetStore, o
 
 func printProgress(ctx context.Context, output io.Writer, m *meter, target *targetStore) {
 	startTime := time.Now()
-	for elapsed := progressInterval; sleepUntil(ctx, startTime.Add(elapsed)); elapsed += progressInterval {
+	for elapsed := progressInterval; sleep.For(ctx, time.Until(startTime.Add(elapsed))); elapsed += progressInterval {
 		commitCount := m.summarizeLatency(operationCommit).Count
 		if sample, err := target.readSample(ctx); err == nil {
 			fmt.Fprintf(output, "%v: %d commits, %s\n", elapsed, commitCount, formatSize(sample))

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -56,7 +57,7 @@ func (r *simulatedRoom) run(ctx context.Context, commitRate, replacementRate flo
 	dueTime := time.Now()
 	for {
 		dueTime = dueTime.Add(time.Duration(rand.ExpFloat64() / totalRate * float64(time.Second)))
-		if dueTime.After(endTime) || time.Now().After(endTime) || !sleepUntil(ctx, dueTime) {
+		if dueTime.After(endTime) || time.Now().After(endTime) || !sleep.For(ctx, time.Until(dueTime)) {
 			return ctx.Err()
 		}
 		kind, write := operationCommit, r.commit
@@ -109,14 +110,4 @@ func (r *simulatedRoom) verify(ctx context.Context) error {
 			r.fence.Room, actual.SnapshotIndex, len(actual.Batches), expected.SnapshotIndex, len(expected.Batches))
 	}
 	return err
-}
-
-// sleepUntil reports whether wakeTime came before ctx ended.
-func sleepUntil(ctx context.Context, wakeTime time.Time) bool {
-	select {
-	case <-time.After(time.Until(wakeTime)):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -18,6 +18,7 @@ import (
 	"github.com/wovenleaf/rsfu/auth"
 	"github.com/wovenleaf/rsfu/client"
 	"github.com/wovenleaf/rsfu/internal/platform/recovery"
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/record/archive"
 	"github.com/wovenleaf/rsfu/protocol"
 )
@@ -263,7 +264,7 @@ func SaveLesson(ctx context.Context, config Config, room string) error {
 		case r == nil && code != reportedCode:
 			config.Logger.Info("waiting to record", "room", room, "reason", err)
 		}
-		if reportedCode = code; !sleepFor(ctx, time.Second) {
+		if reportedCode = code; !sleep.For(ctx, time.Second) {
 			return nil
 		}
 	}
@@ -272,14 +273,4 @@ func SaveLesson(ctx context.Context, config Config, room string) error {
 // isTemporaryRefusal also holds for "", the code of a join that has timed out.
 func isTemporaryRefusal(code protocol.ErrorCode) bool {
 	return code == "" || code == protocol.CodeRoomEmpty || code == protocol.CodeRecorderPresent
-}
-
-// sleepFor returns false if ctx has ended first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(duration):
-		return true
-	}
 }

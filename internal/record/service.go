@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wovenleaf/rsfu/internal/platform/securerand"
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/record/archive"
 	"github.com/wovenleaf/rsfu/internal/server/admin"
 )
@@ -61,7 +62,7 @@ func (s *Service) Run(ctx context.Context) error {
 	}
 	defer s.sessions.Wait()
 	listWarnings, fullWarnings := rate.Sometimes{Interval: warningInterval}, rate.Sometimes{Interval: warningInterval}
-	for delay := time.Duration(0); sleepFor(ctx, delay); {
+	for delay := time.Duration(0); sleep.For(ctx, delay); {
 		delay = pollInterval/2 + mathrand.N(pollInterval)
 		if s.isFull() {
 			fullWarnings.Do(func() {
@@ -143,7 +144,7 @@ func (s *Service) reportDiskFailure(ctx context.Context, failure *Failure) {
 	s.config.Logger.Error("the disk fails; rooms are left to other recorders until it works again",
 		"directory", s.config.OutputDirectory, "cause", failure.Cause, "error", failure.Err)
 	go func() {
-		for sleepFor(ctx, probeInterval) {
+		for sleep.For(ctx, probeInterval) {
 			if probeStart := time.Now(); s.probeDisk(probeBytes) == nil && time.Since(probeStart) <= maxProbeDuration {
 				s.swapDiskFailing(false)
 				s.config.Logger.Info("the disk works again", "directory", s.config.OutputDirectory)

@@ -11,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 )
 
@@ -90,14 +91,14 @@ func (b Backlog) ReadQuotaUsage(ctx context.Context) (float64, error) {
 // the store fails. Two nodes can work at once for a few seconds.
 func (b Backlog) RunElected(ctx context.Context, work func(context.Context)) {
 	candidate := dispatcherCandidate{store: b.store, id: rand.Text()}
-	for ; ctx.Err() == nil; sleep(ctx, electionInterval) {
+	for ; ctx.Err() == nil; sleep.For(ctx, electionInterval) {
 		if !candidate.runElection(ctx) {
 			continue
 		}
 		term, endTerm := context.WithCancel(ctx)
 		var worker sync.WaitGroup
 		worker.Go(func() { work(term) })
-		for sleep(ctx, electionInterval) && candidate.runElection(ctx) {
+		for sleep.For(ctx, electionInterval) && candidate.runElection(ctx) {
 			continue
 		}
 		endTerm()

@@ -9,6 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -62,7 +63,7 @@ func (s *Store) VerifyCheckpoint(ctx context.Context, checkpoint Checkpoint) err
 			return err
 		case errors.Is(err, errCheckpointMissing):
 			return fmt.Errorf("%w: %w", store.ErrStoreLost, err)
-		case !sleep(ctx, retryInterval):
+		case !sleep.For(ctx, retryInterval):
 			return ctx.Err()
 		}
 	}

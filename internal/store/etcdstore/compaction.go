@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/compactor"
 )
@@ -24,7 +25,7 @@ func (s *Store) RunCompaction(ctx context.Context) {
 	tasks.Go(func() { s.monitorUsage(ctx) })
 	for {
 		previous, err := s.getKnownRevision()
-		if err != nil || !sleep(ctx, compactionInterval) {
+		if err != nil || !sleep.For(ctx, compactionInterval) {
 			return
 		}
 		if err := s.deleteExpiredLogs(ctx, previous.revision); err != nil && ctx.Err() == nil && !errors.Is(err, store.ErrStoreLost) {

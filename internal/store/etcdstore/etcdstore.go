@@ -145,13 +145,3 @@ func (s *Store) Close() error {
 	s.cancelGroups()
 	return s.pool.close()
 }
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 // memberModel returns how long a member takes to reply to an attempt sent at a time since the start.
@@ -35,7 +37,7 @@ func runModel(t *testing.T, model memberModel) (attemptCount int64, maxLatency t
 		request := func(ctx context.Context, memberIndex int) (int, error) {
 			attempts.Add(1)
 			latency, err := model(memberIndex, time.Since(start))
-			if !sleep(ctx, latency) {
+			if !sleep.For(ctx, latency) {
 				err = ctx.Err()
 			}
 			return memberIndex, err

@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 )
@@ -37,7 +38,7 @@ func (s *Store) adoptStore(ctx context.Context, lost Generation) error {
 		if err == nil {
 			continue
 		}
-		if !sleep(ctx, retryInterval) {
+		if !sleep.For(ctx, retryInterval) {
 			return err
 		}
 		s.logger.Warn("waiting for the store", "error", err)

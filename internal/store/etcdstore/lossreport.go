@@ -8,6 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -29,7 +30,7 @@ func (s *Store) ReportLoss(ctx context.Context, interval time.Duration, send fun
 		if err != nil && (s.followsLoss.Load() || reporter.attemptRevision != 0) {
 			s.logger.Warn("report of the lost store failed", "error", err)
 		}
-		if !sleep(ctx, interval) {
+		if !sleep.For(ctx, interval) {
 			return
 		}
 	}

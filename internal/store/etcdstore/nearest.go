@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 // In a store that spans regions, a request through a member that is neither the leader nor in the node's region takes
@@ -20,7 +22,7 @@ const (
 
 // preferNearestMember moves the requests to the nearest member that has a quorum, until ctx ends.
 func (s *Store) preferNearestMember(ctx context.Context) {
-	for isRunning := true; isRunning; isRunning = sleep(ctx, distanceCheckInterval) {
+	for isRunning := true; isRunning; isRunning = sleep.For(ctx, distanceCheckInterval) {
 		roundTrips := s.measureRoundTrips(ctx)
 		nearest := slices.Index(roundTrips, slices.Min(roundTrips))
 		if !s.hasQuorum(ctx, nearest) {

@@ -3,6 +3,8 @@ package etcdstore
 import (
 	"context"
 	"time"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 const (
@@ -25,7 +27,7 @@ func (s *Store) monitorUsage(ctx context.Context) {
 				s.logger.Warn("store usage changed", "refuses_messages", isNearlyFull, "quota_percent", int(100*usage))
 			}
 		}
-		if !sleep(ctx, usageInterval) {
+		if !sleep.For(ctx, usageInterval) {
 			return
 		}
 	}

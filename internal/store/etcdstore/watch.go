@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
@@ -42,7 +43,7 @@ func (s *Store) Watch(ctx context.Context, handle func(store.Update)) error {
 			continue
 		}
 		memberIndex = (memberIndex + 1) % len(s.pool.connections)
-		if !sleep(ctx, retryInterval) {
+		if !sleep.For(ctx, retryInterval) {
 			return ctx.Err()
 		}
 		s.logger.Debug("restarting the store watch", "error", err)
@@ -224,7 +225,7 @@ func (w *watcher) monitorProgress(ctx context.Context, stream etcdserverpb.Watch
 	}}
 	var targetRevision int64
 	var deadline time.Time
-	for sleep(ctx, progressInterval) {
+	for sleep.For(ctx, progressInterval) {
 		if time.Since(w.movedAt) >= watchMoveInterval && w.store.distances.Load().findNearer(memberIndex) != memberIndex {
 			return errNearerMember
 		}

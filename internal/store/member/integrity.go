@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 // A member compares its database with the others' before it serves, and whenever a revision or the hash of a compaction
@@ -217,7 +219,7 @@ func (m *member) verifyDatabase(ctx context.Context, running *server) error {
 			return nil
 		}
 		m.setReadiness(err)
-		if !sleep(ctx, min(time.Duration(comparisonCount)*pollInterval, hashCheckInterval)) {
+		if !sleep.For(ctx, min(time.Duration(comparisonCount)*pollInterval, hashCheckInterval)) {
 			return ctx.Err()
 		}
 	}
@@ -227,7 +229,7 @@ func (m *member) verifyDatabase(ctx context.Context, running *server) error {
 // database is to be replaced. It scans the databases after a difference, until that is settled, and when a member returns.
 func (m *member) runHashChecks(ctx context.Context, running *server) error {
 	var checkedRevision int64
-	for pause := hashCheckInterval; sleep(ctx, pause); {
+	for pause := hashCheckInterval; sleep.For(ctx, pause); {
 		pause = hashCheckInterval
 		poll, err := m.pollProgress(ctx, running)
 		if err != nil {

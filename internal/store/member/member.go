@@ -136,16 +136,6 @@ func (m *member) run(ctx context.Context) error {
 	}
 }
 
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 func (m *member) updateStatus(update func(*Status)) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -14,6 +14,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/rafthttp"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 // socketScanInterval is the longest time for which a new peer connection lacks its timeouts.
@@ -240,7 +242,7 @@ func (m *member) updateLastEntry(ctx context.Context, peer *Status) {
 // runSocketTimeouts gives each new connection between members its timeouts, until ctx ends.
 func (m *member) runSocketTimeouts(ctx context.Context, running *server) {
 	_, listenPort, _ := net.SplitHostPort(m.config.PeerListenAddress)
-	for sleep(ctx, socketScanInterval) {
+	for sleep.For(ctx, socketScanInterval) {
 		peerPorts := make(map[string]bool)
 		for _, address := range running.listMembers() {
 			_, port, _ := net.SplitHostPort(address)

@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"google.golang.org/grpc"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 const (
@@ -76,7 +78,7 @@ func (s *server) resetQuotaMetric() {
 // runSpaceRecovery clears etcd's NOSPACE alarm whenever the live data fits the quota, until ctx ends.
 func (m *member) runSpaceRecovery(ctx context.Context, running *server) {
 	var loggedError string
-	for sleep(ctx, spaceCheckInterval) {
+	for sleep.For(ctx, spaceCheckInterval) {
 		if len(running.listSpaceAlarms()) == 0 {
 			loggedError = ""
 			_ = running.checkQuota(ctx, 0) // The database also grows by the requests to other members.
@@ -102,7 +104,7 @@ func (s *server) recoverSpace(ctx context.Context) error {
 		return fmt.Errorf("compact: %w", err)
 	}
 	// Meanwhile the followers notice the alarm and shrink their own databases.
-	if !sleep(ctx, 2*spaceCheckInterval) {
+	if !sleep.For(ctx, 2*spaceCheckInterval) {
 		return nil
 	}
 	if err := s.shrinkDatabase(); err != nil {

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 // Two followers whose timeouts end within half a round trip of each other both become candidates, and both wait another
@@ -50,7 +52,7 @@ func (d *splitVoteDetector) shouldCampaign(now time.Time, state raft.StateType, 
 // resolveSplitVotes runs until ctx ends.
 func (s *server) resolveSplitVotes(ctx context.Context) {
 	var detector splitVoteDetector
-	for lastLeaderID := s.Leader(); sleep(ctx, electionPollInterval); {
+	for lastLeaderID := s.Leader(); sleep.For(ctx, electionPollInterval); {
 		if leaderID := s.Leader(); leaderID != 0 {
 			lastLeaderID, detector = leaderID, splitVoteDetector{}
 			continue

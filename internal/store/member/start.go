@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 // errPostponed marks an error after which starting etcd is tried again.
@@ -49,7 +51,7 @@ func (m *member) startWhenSafe(ctx context.Context) (*server, error) {
 			return running, err
 		}
 		m.setReadiness(err)
-		if !sleep(ctx, pollInterval) {
+		if !sleep.For(ctx, pollInterval) {
 			return nil, ctx.Err()
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/store/compactor"
 )
 
@@ -87,7 +88,7 @@ func (m *member) catchUp(ctx context.Context, running *server) error {
 		}
 		m.setReadiness(reason)
 		m.requestEntry(ctx, running)
-		if !sleep(ctx, pollInterval) {
+		if !sleep.For(ctx, pollInterval) {
 			return ctx.Err()
 		}
 	}
@@ -118,7 +119,7 @@ func (m *member) runHealthChecks(ctx context.Context, running *server) error {
 		if err := m.saveManifest(); err != nil {
 			return err
 		}
-		if !sleep(ctx, healthCheckInterval) {
+		if !sleep.For(ctx, healthCheckInterval) {
 			return ctx.Err()
 		}
 	}

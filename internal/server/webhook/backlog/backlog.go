@@ -15,6 +15,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/room/outbox"
 	"github.com/wovenleaf/rsfu/internal/server/webhook"
@@ -192,7 +193,7 @@ func (b *Backlog) sendWaiting(ctx context.Context, stored entry) (visit, outbox.
 	startTime, failureCount := time.Now(), 0
 	box := outbox.New(&room.Restored{}, rand.New(rand.NewPCG(rand.Uint64(), 0)), 0)
 	box.Append(stored.webhooks)
-	for box.HasWaiting() && sleep(ctx, box.GetRetryTime()-time.Since(startTime)) {
+	for box.HasWaiting() && sleep.For(ctx, box.GetRetryTime()-time.Since(startTime)) {
 		attempt, _ := box.StartAttempt(time.Since(startTime))
 		result := b.Sender.Attempt(ctx, webhook.NewMessage(stored.room.Name, stored.room.Instance, attempt.Webhook))
 		box.HandleResult(outbox.Time{Now: time.Now(), Uptime: time.Since(startTime)}, result)
@@ -223,17 +224,4 @@ func (b *Backlog) sendPostponed(ctx context.Context, stored entry) (visited visi
 		}
 	}
 	return visited, outbox.Result{}
-}
-
-// sleep reports whether duration passed before ctx ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	if duration <= 0 {
-		return ctx.Err() == nil
-	}
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/room/outbox"
 )
 
@@ -26,7 +27,7 @@ func (b *Backlog) RunDispatcher(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() {
-		for sleep(ctx, boundsInterval) {
+		for sleep.For(ctx, boundsInterval) {
 			if err := b.enforceBounds(ctx); err != nil && ctx.Err() == nil {
 				b.Logger.Warn("bounds of the webhook backlog not checked", "error", err)
 			}
@@ -34,7 +35,7 @@ func (b *Backlog) RunDispatcher(ctx context.Context) {
 	})
 	// Notices do not wait for a pass, which can take hours.
 	tasks.Go(func() {
-		for b.deliverNotices(ctx); sleep(ctx, maxVisitDelay); {
+		for b.deliverNotices(ctx); sleep.For(ctx, maxVisitDelay); {
 			b.deliverNotices(ctx)
 		}
 	})
@@ -50,7 +51,7 @@ func (b *Backlog) RunDispatcher(ctx context.Context) {
 		if visits.finishPass() {
 			delay = maxVisitDelay
 		}
-		if !sleep(ctx, delay) {
+		if !sleep.For(ctx, delay) {
 			return
 		}
 	}
@@ -119,7 +120,7 @@ func (p *pacer) startVisit(ctx context.Context, isReceiverWorking bool, visit fu
 		p.group.Go(func() error { return visit().Err })
 	} else if result := visit(); result.Err != nil {
 		p.delay, p.hasFailed = min(max(2*p.delay, minVisitDelay), maxVisitDelay), true
-		sleep(ctx, max(p.delay, min(result.RetryAfter, outbox.MaxRetryAfter)))
+		sleep.For(ctx, max(p.delay, min(result.RetryAfter, outbox.MaxRetryAfter)))
 	}
 }
 

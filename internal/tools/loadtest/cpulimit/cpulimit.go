@@ -5,7 +5,7 @@ import (
 	"context"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 )
 
 const (
@@ -27,7 +27,7 @@ type Process struct {
 func Apply(ctx context.Context, process Process, cores float64) {
 	quota, meter := time.Duration(cores*float64(period)), usageMeter{getPID: process.GetPID}
 	var resume func()
-	for balance, nextPeriodAt := time.Duration(0), time.Now(); ctx.Err() == nil; wait.For(ctx, pollInterval) {
+	for balance, nextPeriodAt := time.Duration(0), time.Now(); ctx.Err() == nil; sleep.For(ctx, pollInterval) {
 		balance -= meter.takeUsage()
 		for ; !time.Now().Before(nextPeriodAt); nextPeriodAt = nextPeriodAt.Add(period) {
 			balance = min(balance, 0) + quota

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/worker"
 )
 
@@ -87,7 +87,7 @@ func (i *injection) newFaultStarter(fault history.Fault, description string) fau
 }
 
 func (i *injection) restartAfterDelay(process *target) error {
-	wait.For(i.phase, i.RestartAfter)
+	sleep.For(i.phase, i.RestartAfter)
 	if err := process.ensureRunning(i.recovery); err != nil {
 		return err
 	}
@@ -99,8 +99,8 @@ func (i *injection) pauseProcess(process *target, startFault faultStarter) {
 	resume := process.pause(startFault)
 	ctx, cancel := context.WithTimeout(i.phase, i.For)
 	defer cancel()
-	for i.Cycle.Stop > 0 && wait.For(ctx, i.Cycle.Stop) {
-		process.interruptPause(func() { wait.For(ctx, i.Cycle.Run) })
+	for i.Cycle.Stop > 0 && sleep.For(ctx, i.Cycle.Stop) {
+		process.interruptPause(func() { sleep.For(ctx, i.Cycle.Run) })
 	}
 	<-ctx.Done()
 	resume()

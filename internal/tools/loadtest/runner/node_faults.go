@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 )
 
 // handoverTail is how long after a node's exit the added gap of its streams is still measured.
@@ -86,7 +86,7 @@ func (i *injection) restartNode(index int, startFault faultStarter) error {
 		return err
 	}
 	i.tasks.Go(func() error {
-		wait.For(i.recovery, handoverTail)
+		sleep.For(i.recovery, handoverTail)
 		gaps, err := i.workers.FinishGapMeasurement(i.recovery, measurement)
 		i.mutex.Lock()
 		defer i.mutex.Unlock()
@@ -109,7 +109,7 @@ func (i *injection) restartAllNodes() error {
 	start := time.Now()
 	nextStart := start
 	for index := range i.cluster.nodes {
-		if !wait.For(i.phase, time.Until(nextStart)) {
+		if !sleep.For(i.phase, time.Until(nextStart)) {
 			i.warnf("the measured phase ended when %s had restarted %d of %d nodes", i.Action, index, len(i.cluster.nodes))
 			return nil
 		}
@@ -130,7 +130,7 @@ func (i *injection) pauseNode(index int, startFault faultStarter) error {
 func (i *injection) partitionNode(index int, startFault faultStarter) error {
 	endFault := startFault()
 	unblock := i.cluster.router.blockTraffic(index, i.From, i.Direction)
-	wait.For(i.phase, i.For)
+	sleep.For(i.phase, i.For)
 	unblock()
 	endFault()
 	i.progress.printf("< the partition of %s has ended", i.cluster.nodes[index].name)

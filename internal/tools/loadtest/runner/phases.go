@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/report"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
@@ -36,7 +37,7 @@ func (r *run) executePhases(ctx context.Context) error {
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	go func() {
-		for wait.For(ctx, wait.PollInterval) {
+		for sleep.For(ctx, wait.PollInterval) {
 			if err := errors.Join(r.cluster.checkExits(), r.workers.CheckExits()); err != nil {
 				abort(err)
 			}
@@ -91,7 +92,7 @@ func (r *run) runQuietPeriod(ctx context.Context) error {
 		return err
 	}
 	r.recorder.MarkPhase(history.QuietStart)
-	wait.For(ctx, history.MinQuietPeriod)
+	sleep.For(ctx, history.MinQuietPeriod)
 	r.recorder.MarkPhase(history.QuietEnd)
 	return r.workers.RecordRosters(ctx)
 }
@@ -105,7 +106,7 @@ func (r *run) auditRooms(ctx context.Context) error {
 // the checker decides whether its cause breaks a promise.
 func (r *run) waitUntilSettled(ctx context.Context, occasion string) error {
 	start := r.recorder.Now()
-	for wait.For(ctx, wait.PollInterval) {
+	for sleep.For(ctx, wait.PollInterval) {
 		reason, err := r.workers.FindUnsettled(ctx, start)
 		if err != nil || reason == "" {
 			return err

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/worker"
 )
 
@@ -41,7 +41,7 @@ func (p *progressLog) printf(format string, args ...any) {
 
 func (t *timeline) printStatusPeriodically() error {
 	previousCount, previousTime := t.workers.Shared.CountPackets(), time.Now()
-	for wait.For(t.phase, max(minStatusInterval, t.scenario.Duration/maxStatusLines)) {
+	for sleep.For(t.phase, max(minStatusInterval, t.scenario.Duration/maxStatusLines)) {
 		count, now := t.workers.Shared.CountPackets(), time.Now()
 		participantCounts, err := t.workers.CountParticipants(t.recovery)
 		if err != nil {

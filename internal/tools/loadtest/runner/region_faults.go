@@ -5,9 +5,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/layout"
 )
 
@@ -48,7 +48,7 @@ func (i *injection) applyToRegion() error {
 		}
 		defer i.cluster.PartitionRegion(region)()
 	}
-	wait.For(i.phase, i.For)
+	sleep.For(i.phase, i.For)
 	i.progress.printf("< the fault of %s has ended", layout.FormatRegion(region))
 	return nil
 }

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/server/peer"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/report"
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 )
 
@@ -110,6 +110,6 @@ func fetchNodeStatus(ctx context.Context, peers *peer.Client, node *localcluster
 func (t *timeline) samplePacketCounts() {
 	for t.phase.Err() == nil && time.Since(t.start) < t.scenario.Duration {
 		t.packetCounts = append(t.packetCounts, report.PacketCount{Time: t.recorder.Now(), Count: t.workers.Shared.CountPackets()})
-		wait.For(t.phase, report.PacketCountInterval)
+		sleep.For(t.phase, report.PacketCountInterval)
 	}
 }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/cpulimit"
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 )
 
 func (i *injection) starveNode(index int, startFault faultStarter) error {
@@ -21,7 +21,7 @@ func (i *injection) starveNode(index int, startFault faultStarter) error {
 func (i *injection) limitNodeLink(index int, startFault faultStarter) error {
 	defer startFault()()
 	defer i.cluster.router.limitClientLink(index, int64(i.DownKbps))()
-	wait.For(i.phase, i.For)
+	sleep.For(i.phase, i.For)
 	i.progress.printf("< the limit of the link of %s has ended", i.cluster.nodes[index].name)
 	return nil
 }

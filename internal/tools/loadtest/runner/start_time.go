@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/worker"
@@ -21,7 +22,7 @@ func (r *run) joinUntilStartTime(ctx context.Context) error {
 			startTime.Format(time.RFC3339), lateness.Round(time.Second), r.scenario.Duration)
 	}
 	unready, err := r.workers.StartInitialJoins(ctx, worker.Period{Start: r.recorder.Now() + time.Until(startTime), Duration: r.scenario.Duration})
-	for err == nil && len(unready) > 0 && time.Until(startTime) > 0 && wait.For(ctx, min(wait.PollInterval, time.Until(startTime))) {
+	for err == nil && len(unready) > 0 && time.Until(startTime) > 0 && sleep.For(ctx, min(wait.PollInterval, time.Until(startTime))) {
 		unready, err = r.workers.ListUnreadyRooms(ctx)
 	}
 	if err != nil {
@@ -29,7 +30,7 @@ func (r *run) joinUntilStartTime(ctx context.Context) error {
 	}
 	if len(unready) == 0 {
 		r.progress.printf("Waiting %s for the start time", time.Until(startTime).Round(time.Second))
-		wait.For(ctx, time.Until(startTime))
+		sleep.For(ctx, time.Until(startTime))
 		return nil
 	}
 	generator := &r.result.Generator

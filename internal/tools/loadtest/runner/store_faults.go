@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	storemember "github.com/wovenleaf/rsfu/internal/store/member"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
@@ -65,7 +66,7 @@ func waitUntilServing(ctx context.Context, member *localcluster.Member) error {
 		if status, err := storemember.FetchStatus(ctx, member.PeerAddress); err == nil && status.Ready {
 			return nil
 		}
-		if !wait.For(ctx, wait.PollInterval) {
+		if !sleep.For(ctx, wait.PollInterval) {
 			return fmt.Errorf("%s did not rejoin the store: %w\n%s", member.Name, ctx.Err(), member.FormatLogTail())
 		}
 	}

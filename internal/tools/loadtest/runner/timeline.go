@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/report"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
@@ -91,7 +92,7 @@ func (t *timeline) startTask(task func()) {
 
 // waitUntil reports whether the phase has reached offset before it ended.
 func (t *timeline) waitUntil(offset time.Duration) bool {
-	return wait.For(t.phase, offset-time.Since(t.start))
+	return sleep.For(t.phase, offset-time.Since(t.start))
 }
 
 // finish ends the phase, waits until every fault is undone, and adds the counts to the result.

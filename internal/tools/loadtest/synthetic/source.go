@@ -9,8 +9,8 @@ import (
 
 	"github.com/pion/rtp"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
-	"github.com/wovenleaf/rsfu/internal/tools/loadtest/wait"
 )
 
 const (
@@ -184,7 +184,7 @@ func (s *Source) sendFrame(ctx context.Context, now history.Time) (pacedFor time
 		frameBytes := int(float64(s.drawFrameBytes(content.Keyframe)) * current.scale)
 		for content.Count = CountPackets(frameBytes); content.Index < content.Count; content.Index++ {
 			if delay := s.config.Encoder.computePacingDelay(sentBytes); delay > pacedFor {
-				if !wait.For(ctx, now+delay-s.config.Now()) {
+				if !sleep.For(ctx, now+delay-s.config.Now()) {
 					break
 				}
 				pacedFor = delay

@@ -1,8 +1,7 @@
-// Package wait has the waits that the processes of a load run have in common.
+// Package wait has the timeouts that the processes of a load run have in common.
 package wait
 
 import (
-	"context"
 	"time"
 )
 
@@ -13,12 +12,3 @@ const (
 	// PollInterval is the time between two tests of a condition.
 	PollInterval = 100 * time.Millisecond
 )
-
-// For reports whether duration passed before ctx ended.
-func For(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
-	return ctx.Err() == nil
-}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/room"
 	"github.com/wovenleaf/rsfu/internal/store"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
@@ -99,7 +100,7 @@ func readAudit(ctx context.Context, source store.Store, roomName string) (histor
 	ctx, cancel := context.WithTimeout(ctx, wait.SettleTimeout)
 	defer cancel()
 	log, err := source.ReadLog(ctx, roomName)
-	for err != nil && wait.For(ctx, wait.PollInterval) {
+	for err != nil && sleep.For(ctx, wait.PollInterval) {
 		log, err = source.ReadLog(ctx, roomName)
 	}
 	if err != nil || len(log.Batches) == 0 {

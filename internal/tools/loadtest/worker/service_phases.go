@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wovenleaf/rsfu/internal/platform/sleep"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/participant"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/scenario"
@@ -24,7 +25,7 @@ func (s *service) JoinInitialRooms(none, *none) error {
 		joins.Go(func() error {
 			ctx, cancel := context.WithTimeout(joinContext, p.Plan.Offset+wait.SettleTimeout)
 			defer cancel()
-			if !wait.For(ctx, p.Plan.Offset) {
+			if !sleep.For(ctx, p.Plan.Offset) {
 				return ctx.Err()
 			}
 			return p.Join(ctx)
@@ -43,7 +44,7 @@ func (s *service) StartInitialJoins(period Period, _ *none) error {
 			phase.initialJoins[p] = done
 			phase.tasks.Go(func() {
 				defer close(done)
-				if wait.For(phase.active, p.Plan.Offset) {
+				if sleep.For(phase.active, p.Plan.Offset) {
 					phase.runCall(p.Join, deadline)
 				}
 			})
@@ -88,7 +89,7 @@ type measuredPhase struct {
 
 // waitUntil reports whether the phase has reached offset before it ended.
 func (m *measuredPhase) waitUntil(offset time.Duration) bool {
-	return wait.For(m.active, offset-time.Since(m.start))
+	return sleep.For(m.active, offset-time.Since(m.start))
 }
 
 func (s *service) StartMeasuredPhase(period Period, _ *none) error {
@@ -175,15 +176,15 @@ func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Partici
 	switch event.Action {
 	case scenario.SwitchNetwork:
 		defer p.SwitchNetwork(event.Notify, *cmp.Or(event.UDPBlocked, &p.Plan.Network.UDPBlocked))()
-		wait.For(m.active, event.Gap)
+		sleep.For(m.active, event.Gap)
 	case scenario.DisconnectClients:
 		m.disconnectParticipant(event, p)
 	case scenario.BlockNode:
 		defer p.BlockNode(&shared.ClientGates[event.Node])()
-		wait.For(m.active, event.For)
+		sleep.For(m.active, event.For)
 	case scenario.StarveClients:
 		defer p.RecordStarvation()()
-		wait.For(m.active, event.For)
+		sleep.For(m.active, event.For)
 	case scenario.LimitBandwidth:
 		endLimit := p.LimitBandwidth(event.DownKbps)
 		switchNetwork := func() {
@@ -192,7 +193,7 @@ func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Partici
 			}
 		}
 		switchNetwork()
-		wait.For(m.active, event.For)
+		sleep.For(m.active, event.For)
 		endLimit()
 		switchNetwork()
 	case scenario.ChangeBurst:
@@ -204,9 +205,9 @@ func (m *measuredPhase) applyAction(event scenario.Event, p *participant.Partici
 func (m *measuredPhase) disconnectParticipant(event scenario.Event, p *participant.Participant) {
 	ctx, cancel := context.WithTimeout(m.active, event.For)
 	defer cancel()
-	for isDue := true; isDue; isDue = event.Cycle.Stop > 0 && wait.For(ctx, event.Cycle.Run) && p.GetStatus().IsPresent() {
+	for isDue := true; isDue; isDue = event.Cycle.Stop > 0 && sleep.For(ctx, event.Cycle.Run) && p.GetStatus().IsPresent() {
 		reconnect := p.Disconnect()
-		wait.For(ctx, cmp.Or(event.Cycle.Stop, event.For))
+		sleep.For(ctx, cmp.Or(event.Cycle.Stop, event.For))
 		reconnect()
 	}
 }
