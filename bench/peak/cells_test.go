@@ -71,7 +71,7 @@ func TestTwoHundredNodesGetTheTargetLoad(t *testing.T) {
 func TestEachCellHasOnlyItsOwnFaults(t *testing.T) {
 	l := buildCellLayout()
 	for cellIndex, expected := range []map[time.Duration]int{
-		{nodeCrashAt: 1, cellZoneLossAt: 7, regionLossAt: 23}, {storeStallAt: 3, regionLossAt: 23}, {cellLossAt: 71, regionLossAt: 24},
+		{nodeCrashAt: 1, cellZoneLossAt: 7}, {regionLossAt: 23}, {storeStallAt: 3, cellLossAt: 71},
 	} {
 		countByTime := map[time.Duration]int{}
 		for _, site := range l.Cells[cellIndex] {

@@ -11,22 +11,22 @@ import (
 
 // The times of a run with cells, from the start of its measured phase.
 const (
-	streamAt, streamLength = 10 * time.Second, 60 * time.Second
+	streamAt, streamLength = 10 * time.Second, 65 * time.Second
 	// A wave of the stream joins within waveInterval, and each of its people stays for streamStay.
 	waveInterval, streamStay       = 5 * time.Second, 10 * time.Second
 	nodeCrashAt                    = 15 * time.Second
-	cellZoneLossAt                 = 30 * time.Second
-	storeStallAt, storeStallLength = 45 * time.Second, 6 * time.Second
-	cellLossAt                     = 60 * time.Second
-	regionLossAt                   = 95 * time.Second
+	cellZoneLossAt                 = 25 * time.Second
+	storeStallAt, storeStallLength = 40 * time.Second, 6 * time.Second
+	regionLossAt                   = 50 * time.Second
+	cellLossAt                     = 65 * time.Second
 	lossLength                     = 10 * time.Second
-	cellsEndAt                     = 120 * time.Second
+	cellsEndAt                     = 85 * time.Second
 )
 
 var cellsTimeline = timeline{
 	endAt: cellsEndAt, serversEndAt: cellsEndAt + checksDuration, usageInterval: timelineStep,
-	phaseStarts:  []time.Duration{0, streamAt, regionLossAt, regionLossAt + lossLength},
-	profileTimes: []time.Duration{0, regionLossAt},
+	phaseStarts:  []time.Duration{0, streamAt, regionLossAt, cellLossAt, cellsEndAt},
+	profileTimes: []time.Duration{streamAt, regionLossAt, cellLossAt},
 }
 
 const (
@@ -38,14 +38,17 @@ const (
 	thinnedPacketRate, streamPacketRate = 2.5, 10
 )
 
+// workersByKind gives a worker about 500 people, because a client that searches holds up to 16 of its 20,000 descriptors.
+var workersByKind = map[string]workers{"real": {2, 3}, "thinned": {4, 2}, "stream": {1, 2}}
+
 // thinnedRoomCounts has each node's rooms of the sizes in roomTypes: 154 rooms with 735 people.
 var thinnedRoomCounts = [...]float64{98, 35, 17, 4}
 
 // linkShares divides the thinned rooms among links.
 var linkShares = [len(links)]float64{0.5, 0.35, 0.15}
 
-// listCellFaults returns the faults of one cell, in time order. The first cell loses a node and a zone, the second's store stalls,
-// the third is lost, and then all lose the last region.
+// listCellFaults returns the faults of one cell, in time order. The first cell loses a node and a zone, and the second a region.
+// The store of the third stalls, and later all of it is lost.
 func (l cellLayout) listCellFaults(cellIndex int) (faults []fault) {
 	if cellIndex == 0 {
 		crashedNode, zone := l.listMediaNodes()
@@ -54,15 +57,15 @@ func (l cellLayout) listCellFaults(cellIndex int) (faults []fault) {
 			faults = append(faults, fault{cellZoneLossAt, pauseNode, n.index, lossLength})
 		}
 	}
-	for regionIndex := range regionCount {
-		if cellIndex == 1%len(l.Cells) {
+	if cellIndex == 1%len(l.Cells) {
+		faults = append(faults, l.listSitePauses(cellIndex, regionCount-1, regionLossAt)...)
+	}
+	if cellIndex == 2%len(l.Cells) {
+		for regionIndex := range regionCount {
 			faults = append(faults, fault{storeStallAt, pauseMember, cellIndex*regionCount + regionIndex, storeStallLength})
-		}
-		if cellIndex == 2%len(l.Cells) {
 			faults = append(faults, l.listSitePauses(cellIndex, regionIndex, cellLossAt)...)
 		}
 	}
-	faults = append(faults, l.listSitePauses(cellIndex, regionCount-1, regionLossAt)...)
 	slices.SortStableFunc(faults, func(a, b fault) int { return cmp.Compare(a.at, b.at) })
 	return faults
 }
@@ -106,12 +109,8 @@ func (w workload) buildCellGenerators(l cellLayout, at position) ([]generator, e
 		if err != nil {
 			return nil, err
 		}
-		workerCount := 2
-		if kind == "stream" {
-			workerCount = 1
-		}
 		generators = append(generators, generator{
-			name: fmt.Sprintf("cell-%d-%s", at.cellIndex, kind), scenario: scenario, shardIndex: at.index, shardCount: hostCount, workerCount: workerCount,
+			name: fmt.Sprintf("cell-%d-%s", at.cellIndex, kind), scenario: scenario, shardIndex: at.index, shardCount: hostCount, workers: workersByKind[kind],
 			entryURLs: l.listEntryURLs(at), nodeNames: l.listNodeNames(),
 		})
 	}

@@ -44,8 +44,11 @@ type generator struct {
 	// nodeNames give the meaning of the scenario's node indexes.
 	entryURLs, nodeNames   []string
 	shardIndex, shardCount int
-	workerCount            int
+	workers                workers
 }
+
+// workers are the processes of a generator, with the cores of each.
+type workers struct{ count, coreCount int }
 
 // prepareRun creates the directories, and sets the host's address and its schedule, by the clock of clockHost.
 // That host serves its clock until ctx ends.
@@ -132,7 +135,7 @@ func (h *host) runGenerators(ctx context.Context, generators []generator) (err e
 			"--url", strings.Join(g.entryURLs, ","), "--node-names", strings.Join(g.nodeNames, ","),
 			"--key-file", filepath.Join(h.Secrets, "shared", "token-keys", "default.key"), "--key-id", "default",
 			"--ca-file", filepath.Join(h.getTLSDirectory(), "ca.pem"), "--start-time", h.start.Format(time.RFC3339Nano),
-			"--shard", fmt.Sprintf("%d/%d", g.shardIndex, g.shardCount), "--workers", fmt.Sprint(g.workerCount), "--worker-cores", "3",
+			"--shard", fmt.Sprintf("%d/%d", g.shardIndex, g.shardCount), "--workers", fmt.Sprint(g.workers.count), "--worker-cores", fmt.Sprint(g.workers.coreCount),
 			"--settle-timeout", "20s", "--samples", h.getResultPath(g.name+".samples.gz"))
 		if err := started.start(ctx); err != nil {
 			return err

@@ -37,7 +37,7 @@ func (c *runCommand) Run(ctx context.Context) error {
 	var generators []generator
 	for _, shard := range shardsByRole[role] {
 		generators = append(generators, generator{
-			name: fmt.Sprint("generator-", shard), scenario: scenario, shardIndex: shard, shardCount: shardCount, workerCount: 1,
+			name: fmt.Sprint("generator-", shard), scenario: scenario, shardIndex: shard, shardCount: shardCount, workers: workers{1, 3},
 			entryURLs: formatAll("wss://%s:7880", c.listEntryNodes(index)), nodeNames: c.Nodes,
 		})
 	}
