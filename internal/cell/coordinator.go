@@ -305,8 +305,16 @@ func (c Coordinator) searchRoom(ctx context.Context, state State, room string) (
 // GuardCreation returns the condition for a claim of room while it has no owner record.
 func (c Coordinator) GuardCreation(ctx context.Context, room string) (store.CreationGuard, error) {
 	state, location, err := c.readLocation(ctx, room)
-	if err != nil || location.IsStored || !state.canCreate(room) {
+	if err != nil || location.IsStored {
 		return store.CreationGuard{}, err
 	}
-	return store.CreationGuard{CellRevision: state.revision}, nil
+	return state.GuardCreation(room), nil
+}
+
+// GuardCreation returns the zero value unless s lets the cell create room. s may have any age.
+func (s State) GuardCreation(room string) store.CreationGuard {
+	if !s.canCreate(room) {
+		return store.CreationGuard{}
+	}
+	return store.CreationGuard{CellRevision: s.revision}
 }

@@ -20,3 +20,24 @@ One machine cannot answer that. A client with thinned media costs 1.3 ms of CPU 
 | A lost cell is paused, not killed | A refused connection is the easy case for the joins that first reach its URLs |
 | The stream's people leave after 10 s | It can then last through four faults, and adds only 15,000 people |
 | The report has join and acknowledgement times for each 5 s | A percentile over the whole run cannot show which fault was noticed |
+
+## The rehearsal
+
+One run of e048d9e0 with 27 nodes in two cells and 20,000 people, on 37 machines with 80 ms between the regions: 23 core-hours. The second cell's nodes had 2 cores each, which was too few.
+
+- **A join took 1.5 s at p50 and 3.3 s at p99 without any fault,** against 0.7 and 2.0 s in one region.
+- 750 people with thinned media cost 1.0 cores in their node, 0.5 in its host's network, and 1.5 in the generator's host. Each has 37 packets a second on its link.
+- **The loss of a cell made its generators collapse.** Their hosts, with 2,750 people each, had no idle time from then on, ran 4.7 s late, and a worker ran out of its 20,000 descriptors. The people with real media, 560 on each host, were back 1.4 s after the cell at p50.
+  So a worker now has 500 people, the cell's loss comes last, and only one cell loses a region, so that those clients can have more hosts.
+
+## The path of a join
+
+A commit or a linearizable read took 95 ms in the leader's region, and 180 ms in the others. A connection takes four of the client's round trips.
+
+| Step of a join | Before | Now |
+| --- | --- | --- |
+| At a node of another cell | A redirect to the node at which that cell's rooms would start. It was not the owner for the third of the rooms whose first join had reached their home, so those joins made three connections | It asks a node of the home in its own region for the owner, for at most 100 ms. No join of a running room makes over two connections |
+| At each node of the home | A read, to see whether the room is there or has a foreign record | None if the watch shows an owner. The node must have read the map since that claim, which it does every second, so that it refuses the tokens of a lost cell before it admits anyone to a room from there |
+| The claim of a new room | A second read, for the map's revision | The revision of the last refresh. The transaction compares it, so the proof is unchanged |
+
+Rejected: passing the connection through to the owner. It saves the second connection, but a lesson would then depend on a node of another cell.

@@ -69,5 +69,5 @@ It models a room as present or absent. The whole-cluster simulator and the overl
 
 - **Exporting a released room** would shorten a retirement from 48 hours to that of the last lesson. Mark the log so that no claim succeeds, copy it with its messages, replace the home's foreign record by it, and delete the original.
   Its instance and the epochs in its batches are revisions of the old store.
-- A join at its home costs one linearizable read at each node that it visits, and a creation one more. A watch of the foreign records would save them.
+- The first join of a room costs one linearizable read at each node of its home that it visits. A watch of the foreign records would save it. [The other reads are gone](cells-at-size.md#the-path-of-a-join).
 - Settling scans the keys of all logs. [The independent check](independent-check-of-cells.md) measured that with a day's 360,000.

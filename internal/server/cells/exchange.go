@@ -38,13 +38,15 @@ type status struct {
 	Nodes       []node   `json:"nodes"`
 }
 
-// message is a call between cells, which is refused unless the receiver has Name and any StoreID. One without a Request or an Admin gets a status.
+// message is a call between cells, which is refused unless the receiver has Name and any StoreID. One without a Request, an Admin or a FindOwner gets a status.
 type message struct {
 	Name    string                  `json:"name"`
 	StoreID string                  `json:"store_id,omitempty"`
 	Status  *status                 `json:"status,omitempty"`
 	Request *cell.Request           `json:"request,omitempty"`
 	Admin   *admin.ForwardedRequest `json:"admin,omitempty"`
+	// FindOwner names a room.
+	FindOwner string `json:"find_owner,omitempty"`
 }
 
 type answer struct {
@@ -53,6 +55,8 @@ type answer struct {
 	Status     status                  `json:"status,omitzero"`
 	Reply      cell.Reply              `json:"reply,omitzero"`
 	Admin      admin.ForwardedResponse `json:"admin,omitzero"`
+	// Owner is an incarnation, or empty for a room without an owner.
+	Owner string `json:"owner,omitempty"`
 }
 
 // mismatchError is a cell.ErrMismatch from another cell.
@@ -141,17 +145,23 @@ func (s *Service) exchangeStatus(ctx context.Context, target cell.Cell) {
 		s.config.Logger.Warn("call of another cell failed", "cell", target.Name, "error", err)
 	}
 	known.err = err
+	// The first contact is any node in the map, and one after a failure any at all.
+	isNear := func(n node) bool { return n.Region == s.config.Region && !n.IsSwept && n.PeerURL != known.failedURL }
+	if err == nil && slices.ContainsFunc(known.status.Nodes, isNear) &&
+		!slices.ContainsFunc(known.status.Nodes, func(n node) bool { return n.PeerURL == known.peerURL && isNear(n) }) {
+		known.peerURL = ""
+	}
 }
 
-// selectPeerURL returns "" if no node of target is known.
+// selectPeerURL prefers this node's region, because joins wait for some calls. It returns "" if no node of target is known.
 func (s *Service) selectPeerURL(target cell.Cell) string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known := s.getContact(target.StoreID)
 	if known.peerURL == "" {
-		urls := listPeerURLs(known.status.Nodes)
+		urls := listPeerURLs(slices.DeleteFunc(slices.Clone(known.status.Nodes), func(n node) bool { return n.Region != s.config.Region }))
 		if len(urls) == 0 || known.err != nil {
-			urls = append(urls, target.PeerURLs...)
+			urls = append(listPeerURLs(known.status.Nodes), target.PeerURLs...)
 		}
 		known.peerURL = known.failedURL
 		if urls = slices.DeleteFunc(urls, func(url string) bool { return url == known.failedURL }); len(urls) > 0 {
@@ -231,6 +241,8 @@ func (s *Service) answerMessage(ctx context.Context, received message) (answered
 		err = fmt.Errorf("%w: cell %q has the store %q, but the map has %q", cell.ErrMismatch, s.config.Name, storeID, received.StoreID)
 	case received.Admin != nil:
 		answered.Admin, err = received.Admin.Execute(ctx, s.adminHandler)
+	case received.FindOwner != "":
+		answered.Owner = s.owners.findOwner(received.FindOwner)
 	case received.Request != nil:
 		if answered.Reply, err = s.coordinator.Answer(ctx, *received.Request); err == nil {
 			s.requestSettlement(answered.Reply.Map)

@@ -18,6 +18,8 @@ import (
 const (
 	// locateTimeout bounds the wait of a hello for the stores, during which its client gets no heartbeat.
 	locateTimeout = time.Second
+	// findOwnerTimeout bounds the wait of a join for a node of its room's cell, which is usually in the same region.
+	findOwnerTimeout = 100 * time.Millisecond
 	// retryDelay is about the time in which a small cell settles a map.
 	retryDelay = 250 * time.Millisecond
 )
@@ -32,9 +34,12 @@ func (s *Service) RouteHello(ctx context.Context, hello protocol.Hello, room str
 		_, storeID, _ := strings.Cut(hello.StoreID, ".")
 		for _, other := range s.GetState().ListOtherCells() {
 			if other.StoreID == storeID {
-				return s.selectNode(other, hello, room, claims)
+				return s.selectNode(other, "", hello, room, claims)
 			}
 		}
+		return nil, nil
+	}
+	if s.GetState().IsSettled() && s.owners.hasCheckedRoom(room) {
 		return nil, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
@@ -51,7 +56,17 @@ func (s *Service) RouteHello(ctx context.Context, hello protocol.Hello, room str
 	if err != nil {
 		return nil, newRetryError(err)
 	}
-	return s.selectNode(target, hello, room, claims)
+	return s.selectNode(target, s.fetchOwner(ctx, target, room), hello, room, claims)
+}
+
+// fetchOwner returns the incarnation that runs room in target, which saves its client a connection, or "" if that is unknown.
+// A failure does not change the contact's node, because the timeout is too short to judge it.
+func (s *Service) fetchOwner(ctx context.Context, target cell.Cell, room string) string {
+	if s.copyContact(target.StoreID).err != nil {
+		return ""
+	}
+	answered, _ := s.sendToNode(ctx, findOwnerTimeout, s.selectPeerURL(target), message{Name: target.Name, StoreID: target.StoreID, FindOwner: room})
+	return answered.Owner
 }
 
 func newRetryError(cause error) error {
@@ -63,7 +78,12 @@ func (s *Service) FindRoomCell(ctx context.Context, room string, isRedirected bo
 	if home := s.GetState().GetMap().SelectHome(room); home != "" && home != s.config.Name && !isRedirected {
 		return home, nil
 	}
-	return s.coordinator.LocateRoom(ctx, room)
+	confirmRead := s.owners.startRead()
+	name, err := s.coordinator.LocateRoom(ctx, room)
+	if err == nil {
+		confirmRead()
+	}
+	return name, err
 }
 
 // findCell fails with cell.ErrMapChanging if name is from a map that the last refresh has not seen.
@@ -75,16 +95,16 @@ func (s *Service) findCell(name string) (cell.Cell, error) {
 	return cell.Cell{}, cell.ErrMapChanging
 }
 
-// selectNode decides where a new room starts, because a node does not pass on a redirected join. So it follows the node and the region in
+// selectNode prefers the incarnation owner, which may be empty. It decides where a new room starts, because a node does not pass on a redirected join. So it follows the node and the region in
 // claims, and avoids a full node. All nodes of a region name the same node for room, so that a client that asks several dials only one more.
-func (s *Service) selectNode(target cell.Cell, hello protocol.Hello, room string, claims auth.Claims) (*protocol.Node, error) {
+func (s *Service) selectNode(target cell.Cell, owner string, hello protocol.Hello, room string, claims auth.Claims) (*protocol.Node, error) {
 	nodes := slices.DeleteFunc(slices.Clone(s.copyContact(target.StoreID).status.Nodes), func(n node) bool { return n.IsSwept })
 	if len(nodes) == 0 {
 		return nil, newRetryError(errors.New("no node of cell " + target.Name + " is known"))
 	}
 	computeRank := func(n node) (rank uint64) {
 		for _, isWorse := range []bool{
-			slices.Contains(hello.Suspects, n.Incarnation), n.IsDraining, n.Name != claims.Node, n.IsFull,
+			slices.Contains(hello.Suspects, n.Incarnation), n.Incarnation != owner, n.IsDraining, n.Name != claims.Node, n.IsFull,
 			n.Region != cmp.Or(claims.Region, s.config.Region), n.Region != s.config.Region,
 		} {
 			if rank <<= 1; isWorse {

@@ -1,8 +1,10 @@
 package cells
 
 import (
+	"context"
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,7 +14,7 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// newRetiredService has no store, so a test fails if it needs one. Every room's home is the cell "other".
+// newRetiredService has no store, so a test fails if it needs one, and its calls of the other cell fail. Every room's home is the cell "other".
 func newRetiredService() *Service {
 	newNode := func(name, region string) node {
 		return node{Node: store.Node{Node: protocol.Node{Name: name, Incarnation: name}}, Region: region}
@@ -20,7 +22,7 @@ func newRetiredService() *Service {
 	draining, swept := newNode("draining", "east"), newNode("swept", "east")
 	draining.IsDraining, swept.IsSwept = true, true
 	return &Service{
-		config:   Config{Name: "own", Region: "east"},
+		config:   Config{Name: "own", Region: "east", CallPeer: func(context.Context, time.Duration, string, any, any) error { return context.DeadlineExceeded }},
 		state:    cell.State{Name: "own", Maps: []cell.Map{{Cells: []cell.Cell{{Name: "own", StoreID: "1"}, {Name: "other", StoreID: "2", Weight: 1}}}}},
 		contacts: map[string]*contact{"2": {status: status{Nodes: []node{swept, draining, newNode("far", "west"), newNode("near", "east")}}}},
 	}

@@ -48,6 +48,7 @@ type Service struct {
 	adminHandler http.Handler
 	// refreshWakeup and exchangeWakeup end the waits of Run and of runExchanges.
 	refreshWakeup, exchangeWakeup chan struct{}
+	owners                        ownerIndex
 
 	mutex sync.Mutex
 	state cell.State
@@ -123,6 +124,7 @@ func (s *Service) RecordUpdate(update store.Update) {
 	if s.config.Name == "" {
 		return
 	}
+	s.owners.applyUpdate(update)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if update.Reset {
@@ -180,10 +182,12 @@ func (s *Service) refreshState(ctx context.Context) (hasAccepted bool, _ error) 
 	offered := s.offeredMap
 	s.offeredMap = cell.Map{}
 	s.mutex.Unlock()
+	confirmRead := s.owners.startRead()
 	state, err := s.coordinator.Accept(ctx, offered)
 	if err != nil {
 		return false, err
 	}
+	confirmRead()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if version := state.GetMap().GetVersion(); version != s.state.GetMap().GetVersion() || state.IsSettled() != s.state.IsSettled() {
@@ -231,21 +235,29 @@ func (s *Service) GuardClaims(unguarded store.Store) store.Store {
 	if s.config.Name == "" {
 		return unguarded
 	}
-	return guardedStore{Store: unguarded, coordinator: s.coordinator}
+	return guardedStore{Store: unguarded, service: s}
 }
 
 type guardedStore struct {
 	store.Store
-	coordinator cell.Coordinator
+	service *Service
 }
 
+// Claim first tries the state of the last refresh. The transaction compares its revision, so an outdated one costs only that attempt.
 func (s guardedStore) Claim(ctx context.Context, claim store.Claim) (store.ClaimResult, error) {
-	if claim.PreviousEpoch == 0 {
-		guard, err := s.coordinator.GuardCreation(ctx, claim.Room)
-		if err != nil {
-			return store.ClaimResult{}, err
-		}
-		claim.Guard = &guard
+	if claim.PreviousEpoch != 0 {
+		return s.Store.Claim(ctx, claim)
 	}
+	if guard := s.service.GetState().GuardCreation(claim.Room); guard.CellRevision != 0 {
+		claim.Guard = &guard
+		if result, err := s.Store.Claim(ctx, claim); err != nil || result.Ownership.Epoch != 0 {
+			return result, err
+		}
+	}
+	guard, err := s.service.coordinator.GuardCreation(ctx, claim.Room)
+	if err != nil {
+		return store.ClaimResult{}, err
+	}
+	claim.Guard = &guard
 	return s.Store.Claim(ctx, claim)
 }
