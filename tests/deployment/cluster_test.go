@@ -38,7 +38,7 @@ type securedCluster struct {
 
 // host runs one node and one store member.
 type host struct {
-	name                                     string
+	name, tlsDirectory                       string
 	clientAddress, peerAddress, adminAddress string
 	storeAddress, storePeerAddress           string
 	nodeArguments, memberArguments           string
@@ -46,37 +46,49 @@ type host struct {
 }
 
 func startCluster(t *testing.T) *securedCluster {
-	c := &securedCluster{t: t, directory: t.TempDir()}
-	require.NoError(t, os.CopyFS(c.directory, os.DirFS("../../deploy/systemd")))
-	c.writeFile("turn.key", "0123456789abcdef")
-	var members, endpoints []string
-	for index := range hostCount {
-		h := c.addHost(fmt.Sprint("host-", index))
-		members, endpoints = append(members, h.name+"="+h.storePeerAddress), append(endpoints, h.storeAddress)
-	}
-	authorities, err := certificate.ReadAuthorities(filepath.Join(c.directory, "rsfu-secrets/ca/ca.pem"))
-	require.NoError(t, err)
-	c.clientTLS = &tls.Config{RootCAs: authorities}
-
+	c := prepareCluster(t)
 	for _, h := range c.hosts {
-		tlsDirectory := "rsfu-secrets/hosts/" + h.name
-		common := " --name " + h.name + " --tls-directory " + tlsDirectory
-		h.memberArguments = "store --config store.yaml --data-directory " + h.name + common +
-			" --listen " + h.storeAddress + " --peer-listen " + h.storePeerAddress + " --members " + strings.Join(members, ",")
-		h.member = c.startProcess(h.memberArguments)
-		h.nodeArguments = "server --config server.yaml" + common + " --store " + strings.Join(endpoints, ",") +
-			" --listen " + h.clientAddress + " --advertise-url wss://" + h.clientAddress +
-			" --peer-listen " + h.peerAddress + " --admin-listen " + h.adminAddress +
-			" --media-ip 127.0.0.1 --advertise-media-ip 127.0.0.1 --media-port 0" +
-			" --signaling-certificate-file " + tlsDirectory + "/cert.pem --signaling-key-file " + tlsDirectory + "/key.pem" +
-			" --key-file rsfu-secrets/shared/cluster.key --token-keys rsfu-secrets/shared/token-keys" +
-			" --state-directory state --turn-urls turn:turn.invalid --turn-secret-file turn.key"
+		c.startMember(h, c.hosts, "rsfu-secrets/hosts/"+h.name)
 	}
 	for _, h := range c.hosts {
 		c.waitForMember(h)
 		c.startNode(h)
 	}
 	return c
+}
+
+// prepareCluster creates the files and the hosts, and starts no process.
+func prepareCluster(t *testing.T) *securedCluster {
+	c := &securedCluster{t: t, directory: t.TempDir()}
+	require.NoError(t, os.CopyFS(c.directory, os.DirFS("../../deploy/systemd")))
+	c.writeFile("turn.key", "0123456789abcdef")
+	for index := range hostCount {
+		c.addHost(fmt.Sprint("host-", index))
+	}
+	authorities, err := certificate.ReadAuthorities(filepath.Join(c.directory, "rsfu-secrets/ca/ca.pem"))
+	require.NoError(t, err)
+	c.clientTLS = &tls.Config{RootCAs: authorities}
+	return c
+}
+
+// startMember starts h's member of the store on storeHosts, and sets the arguments of its node.
+func (c *securedCluster) startMember(h *host, storeHosts []*host, tlsDirectory string) {
+	var members, endpoints []string
+	for _, other := range storeHosts {
+		members, endpoints = append(members, other.name+"="+other.storePeerAddress), append(endpoints, other.storeAddress)
+	}
+	h.tlsDirectory = tlsDirectory
+	common, publicDirectory := " --name "+h.name+" --tls-directory "+tlsDirectory, "rsfu-secrets/hosts/"+h.name
+	h.memberArguments = "store --config store.yaml --data-directory " + h.name + common +
+		" --listen " + h.storeAddress + " --peer-listen " + h.storePeerAddress + " --members " + strings.Join(members, ",")
+	h.member = c.startProcess(h.memberArguments)
+	h.nodeArguments = "server --config server.yaml" + common + " --store " + strings.Join(endpoints, ",") +
+		" --listen " + h.clientAddress + " --advertise-url wss://" + h.clientAddress +
+		" --peer-listen " + h.peerAddress + " --admin-listen " + h.adminAddress +
+		" --media-ip 127.0.0.1 --advertise-media-ip 127.0.0.1 --media-port 0" +
+		" --signaling-certificate-file " + publicDirectory + "/cert.pem --signaling-key-file " + publicDirectory + "/key.pem" +
+		" --key-file rsfu-secrets/shared/cluster.key --token-keys rsfu-secrets/shared/token-keys" +
+		" --state-directory state --turn-urls turn:turn.invalid --turn-secret-file turn.key"
 }
 
 func (c *securedCluster) addHost(name string) *host {
@@ -94,7 +106,7 @@ func (c *securedCluster) addHost(name string) *host {
 
 func (c *securedCluster) waitForMember(h *host) {
 	waitUntil(c.t, "the store member is ready", func() bool {
-		return c.newCommand("store-status --tls-directory rsfu-secrets/hosts/"+h.name+" "+h.storePeerAddress).Run() == nil
+		return c.newCommand("store-status --tls-directory "+h.tlsDirectory+" "+h.storePeerAddress).Run() == nil
 	})
 }
 

@@ -24,11 +24,13 @@ type class struct {
 	forwardingNode atomic.Value
 }
 
-// joinRoom joins with a token that `rsfu token` signs with keyArguments.
+// joinRoom joins with a token that `rsfu token` signs with keyArguments. config.URLs defaults to those of all hosts.
 func (c *securedCluster) joinRoom(identity, keyArguments string, config client.Config) error {
 	config.TLS, config.Token = c.clientTLS, c.runCommand("token --room algebra --identity "+identity+" "+keyArguments)
-	for _, h := range c.hosts {
-		config.URLs = append(config.URLs, "wss://"+h.clientAddress)
+	if config.URLs == nil {
+		for _, h := range c.hosts {
+			config.URLs = append(config.URLs, "wss://"+h.clientAddress)
+		}
 	}
 	session, err := client.Join(newContext(c.t), config)
 	if err == nil {
