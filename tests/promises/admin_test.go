@@ -1,12 +1,15 @@
 package promises_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
 	"time"
+
+	"github.com/stretchr/testify/assert"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
@@ -112,7 +115,10 @@ func (r *run) drawAdminNode(random generator) *localcluster.Node {
 // readState records the room as node reports it. A room that is not found counts as empty.
 func (r *room) readState(ctx context.Context, node *localcluster.Node, isFinal bool) (succeeded bool) {
 	read := history.Read{Start: r.run.readClock(), Node: node.Name, IsFinal: isFinal}
-	var summary struct{ Sequence uint64 }
+	var summary struct {
+		Sequence uint64
+		Cell     string
+	}
 	var participants struct{ Items []protocol.Participant }
 	var restrictions struct {
 		Items []struct {
@@ -132,6 +138,10 @@ func (r *room) readState(ctx context.Context, node *localcluster.Node, isFinal b
 		if status != http.StatusOK && status != http.StatusNotFound {
 			return false
 		}
+	}
+	if isFinal {
+		r.cellName = cmp.Or(r.cellName, summary.Cell)
+		assert.Equal(r.run.t, r.cellName, summary.Cell, "the cell of %s at %s", r.name, node.Name)
 	}
 	read.Sequence, read.Participants = summary.Sequence, participants.Items
 	for _, restriction := range restrictions.Items {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,16 +13,19 @@ import (
 const (
 	masterKeyBytes, masterSaltBytes = 16, 12
 	// drainDuration outlasts every pause, so the capture has what a woken node sends to a closed socket.
-	drainDuration = 15 * time.Second
+	drainDuration = time.Minute
 )
 
-// mirroredKeyPrefix precedes a node's AES-GCM master key and salt in a mirror message: the field's length and the profile.
+// mirroredKeyPrefix precedes the AES-GCM master keys and salts of both directions in a mirror message: the field's length and the profile.
 var mirroredKeyPrefix = []byte{2 * (2 + 2*(masterKeyBytes+masterSaltBytes)), 0, 7}
 
 // masterKey is a master key followed by its salt.
 type masterKey [masterKeyBytes + masterSaltBytes]byte
 
-// capture has the datagrams that the run's clients receive, before the SDK filters them, and the keys that
+// observeClientKeys gives a capture the keys of the clients' handshakes, in a build with the tag clientkeys.
+var observeClientKeys = func(*capture) {}
+
+// capture has the datagrams that the run's clients send and receive, before the SDK filters them, and the keys that
 // the run's nodes mirror to each other.
 type capture struct {
 	readClock func() time.Duration
@@ -31,6 +35,7 @@ type capture struct {
 	sockets []*capturedSocket
 	// publishers has the identity of each track id.
 	publishers map[string]string
+	ballots    map[ballotBox]*ballotCounts
 }
 
 type capturedDatagram struct {
@@ -47,18 +52,19 @@ type capturedSocket struct {
 	isClosed atomic.Bool
 	// readMutex is held during each read.
 	readMutex sync.Mutex
-	// datagrams is guarded by capture.mutex.
-	datagrams []capturedDatagram
+	// datagrams and sentDatagrams are guarded by capture.mutex.
+	datagrams, sentDatagrams []capturedDatagram
 }
 
 func newCapture(readClock func() time.Duration) *capture {
-	return &capture{readClock: readClock, keys: map[masterKey]bool{}, publishers: map[string]string{}}
+	return &capture{readClock: readClock, keys: map[masterKey]bool{}, publishers: map[string]string{}, ballots: map[ballotBox]*ballotCounts{}}
 }
 
 func (c *capture) findKeys(peerData []byte) {
 	for _, rest := range bytes.Split(peerData, mirroredKeyPrefix)[1:] {
-		if len(rest) >= len(masterKey{}) {
+		if len(rest) >= 2*len(masterKey{}) {
 			c.addKey(masterKey(rest))
+			c.addKey(masterKey(rest[len(masterKey{}):]))
 		}
 	}
 }
@@ -79,6 +85,18 @@ func (c *capture) getPublisher(trackID string) string {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.publishers[trackID]
+}
+
+// findSocket returns the participant's last socket to a node, or nil.
+func (c *capture) findSocket(p *participant, nodeIndex int) *capturedSocket {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, socket := range slices.Backward(c.sockets) {
+		if socket.receiver == p && p.room.run.nodeLogs.FindMediaNode(socket.address) == nodeIndex {
+			return socket
+		}
+	}
+	return nil
 }
 
 // dialNode is the participant's client.Config.Dial.
@@ -108,19 +126,29 @@ func (s *capturedSocket) Read(buffer []byte) (byteCount int, err error) {
 }
 
 func (s *capturedSocket) readDatagram(buffer []byte) (int, error) {
-	const versionMask, rtpVersion, minBytes = 0xc0, 0x80, 24
 	byteCount, err := s.Conn.Read(buffer)
-	if byteCount >= minBytes && buffer[0]&versionMask == rtpVersion {
+	s.appendDatagram(&s.datagrams, buffer[:max(byteCount, 0)])
+	return byteCount, err
+}
+
+// appendDatagram ignores all but SRTP and SRTCP.
+func (s *capturedSocket) appendDatagram(datagrams *[]capturedDatagram, data []byte) {
+	const versionMask, rtpVersion, minBytes = 0xc0, 0x80, 24
+	if len(data) >= minBytes && data[0]&versionMask == rtpVersion {
+		datagram := capturedDatagram{s.capture.readClock(), bytes.Clone(data)}
 		s.capture.mutex.Lock()
 		defer s.capture.mutex.Unlock()
-		s.datagrams = append(s.datagrams, capturedDatagram{s.capture.readClock(), bytes.Clone(buffer[:byteCount])})
+		*datagrams = append(*datagrams, datagram)
 	}
-	return byteCount, err
 }
 
 func (s *capturedSocket) Write(datagram []byte) (int, error) {
 	if s.isClosed.Load() {
 		return 0, net.ErrClosed
+	}
+	s.appendDatagram(&s.sentDatagrams, datagram)
+	if other := s.receiver.copySocket.Load(); other != nil && other != s {
+		_, _ = other.Conn.Write(datagram) // It fails after drainDuration.
 	}
 	return s.Conn.Write(datagram)
 }

@@ -25,7 +25,7 @@ var clientFaults = faultSet{
 	"client-return-to-one-node": newClientFault(func(i *injection, p *participant) {
 		const pinDuration = 8 * time.Second
 		i.disconnectParticipant(p, longestOutage)
-		if index := i.random.IntN(*nodeCount); i.nodeLocks[index].TryRLock() {
+		if index := drawNodeOfSameCell(i.random, int(p.nodeIndex.Load())); i.nodeLocks[index].TryRLock() {
 			defer i.nodeLocks[index].RUnlock()
 			defer i.pinParticipant(p, index)()
 			sleepFor(i.active, pinDuration)

@@ -57,6 +57,13 @@ func (r *run) injectFaults(active context.Context) {
 	if *regionCount > 0 {
 		startSeries("regions", regionFaults, 15)
 	}
+	if *cellCount > 0 {
+		startSeries("cells", cellFaults, 4)
+	}
+	if *recorderProcessCount > 0 {
+		series.Go(func() { r.recordings.startProcesses(active) })
+		startSeries("recorders", recorderFaults, 15)
+	}
 	if *hasOperator {
 		startSeries("operator", operatorFaults, 4)
 	}

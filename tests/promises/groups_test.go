@@ -10,15 +10,6 @@ import (
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
-// getChatSettings lets the participants change their own groups if the backend assigns groups too.
-func getChatSettings() chat.Settings {
-	settings := chatSettings
-	if *hasGroups {
-		settings.GroupChangesPerMinute = 2
-	}
-	return settings
-}
-
 // assignGroups replaces the room's groups with random ones, or ends them.
 func (r *room) assignGroups(calls context.Context, random generator) {
 	groups, names := protocol.Groups{}, chat.GroupNames[:1+random.IntN(len(chat.GroupNames))]

@@ -9,6 +9,18 @@ import (
 
 var chatSettings = chat.Settings{DurablePerMinute: 30, LossyPerMinute: 60, AttributeChangesPerMinute: 20, PrivateShare: 0.3, DataBytes: 400}
 
+// getChatSettings lets the participants change their own groups if the backend assigns groups too.
+func getChatSettings() chat.Settings {
+	settings := chatSettings
+	if *hasGroups {
+		settings.GroupChangesPerMinute = 2
+	}
+	for _, rate := range []*float64{&settings.DurablePerMinute, &settings.LossyPerMinute, &settings.AttributeChangesPerMinute, &settings.GroupChangesPerMinute} {
+		*rate /= *changeDelayFactor
+	}
+	return settings
+}
+
 // sendMessages runs beside runWorkload, through whichever session the participant has, so messages and attribute
 // changes meet its bans and reloads.
 func (p *participant) sendMessages(active, calls context.Context) {

@@ -14,6 +14,8 @@ type network struct {
 	capture *capture
 	// storeGates is indexed by node and member, and peerGates by the dialing and the accepting node.
 	storeGates, peerGates [][]*netem.Gate
+	// storeProxies is indexed like storeGates.
+	storeProxies [][]storeProxy
 	// memberGates block the connections that other members open to each member.
 	memberGates []*netem.Gate
 	// peerInterceptor, if set, removes the data between nodes for which it returns true.
@@ -21,11 +23,35 @@ type network struct {
 }
 
 func newNetwork(t *testing.T, capture *capture) *network {
-	return &network{t: t, capture: capture, storeGates: make([][]*netem.Gate, *nodeCount), peerGates: make([][]*netem.Gate, *nodeCount)}
+	return &network{t: t, capture: capture, storeProxies: make([][]storeProxy, *nodeCount), storeGates: make([][]*netem.Gate, *nodeCount), peerGates: make([][]*netem.Gate, *nodeCount)}
 }
 
 func (n *network) RouteStore(nodeIndex int, memberAddress string) (string, error) {
-	return n.startProxy(netem.ProxyConfig{Target: memberAddress, Gate: appendGate(&n.storeGates[nodeIndex])})
+	config := netem.ProxyConfig{Target: memberAddress, Gate: appendGate(&n.storeGates[nodeIndex])}
+	proxy, err := netem.StartProxy(config)
+	if err != nil {
+		return "", err
+	}
+	n.t.Cleanup(proxy.Close)
+	config.ListenAddress = proxy.Address()
+	n.storeProxies[nodeIndex] = append(n.storeProxies[nodeIndex], storeProxy{proxy, config})
+	return proxy.Address(), nil
+}
+
+type storeProxy struct {
+	*netem.Proxy
+	config netem.ProxyConfig
+}
+
+// resetStoreConnections discards the replies that wait at a node's blocked gates. It works once for each node.
+func (n *network) resetStoreConnections(nodeIndex int) error {
+	for _, proxy := range n.storeProxies[nodeIndex] {
+		proxy.Close()
+		if _, err := n.startProxy(proxy.config); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // RoutePeer relies on being called in the order of the nodes.

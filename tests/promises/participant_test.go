@@ -43,6 +43,8 @@ type participant struct {
 	nodeIndex, standbyIndex atomic.Int64
 	// relayIndex is the node that has tunneled the last welcome, or -1.
 	relayIndex atomic.Int64
+	// copySocket, if set, also sends what the participant sends on its other sockets.
+	copySocket atomic.Pointer[capturedSocket]
 	// reloadRequests makes the workload join again at once.
 	reloadRequests chan struct{}
 	// lateHello is the fault, if any, that the next reload carries out.
@@ -60,8 +62,8 @@ type participant struct {
 	// record is that of the last session.
 	record  *sessionRecorder
 	sources []*source
-	// fastCamera, if set, lasts as long as the session.
-	fastCamera *source
+	// fastSource, if set, lasts as long as the session.
+	fastSource *source
 	lastCall   *client.Call
 }
 
@@ -99,7 +101,7 @@ func (p *participant) getLossRate() float64 {
 func (p *participant) signToken() {
 	claims := auth.Claims{Room: p.room.name, Identity: p.identity, Grants: auth.AllGrants(), IssuedAt: time.Now(), ExpiresAt: time.Now().Add(*duration + time.Hour)}
 	if p.room.run.isFinalized.Load() {
-		p.tokenAttributes = chatSettings.GetTokenAttributes()
+		p.tokenAttributes, claims.Record = chatSettings.GetTokenAttributes(), *recorderProcessCount > 0
 	}
 	claims.Attributes, claims.Grants.Attributes = p.tokenAttributes, chatSettings.GetAttributeGrants()
 	claims.Grants.Groups = getChatSettings().GetGroupGrants(p.identity)
@@ -140,8 +142,12 @@ func (p *participant) joinRoom(calls context.Context, needsNewToken bool) {
 		config.Tracks = []*client.LocalTrack{p.addSource(protocol.KindAudio)}
 	}
 	if p.index == 0 && *hasFastCamera {
-		p.fastCamera = startSource(r, protocol.KindVideo, fastPacketInterval)
-		config.Tracks = append(config.Tracks, p.fastCamera.LocalTrack)
+		kind := protocol.KindVideo
+		if *hasTwoWinners {
+			kind = protocol.KindScreenAudio // A node pauses the video of a client that sends it no feedback.
+		}
+		p.fastSource = startSource(r, kind, fastPacketInterval)
+		config.Tracks = append(config.Tracks, p.fastSource.LocalTrack)
 	}
 	r.RecordJoinCall()
 	session, err := client.Join(calls, config)
@@ -155,9 +161,9 @@ func (p *participant) closeSession() {
 		p.record.RecordClose()
 		session.Close()
 	}
-	if p.fastCamera != nil {
-		p.fastCamera.stopWriting()
-		p.fastCamera = nil
+	if p.fastSource != nil {
+		p.fastSource.stopWriting()
+		p.fastSource = nil
 	}
 	for len(p.sources) > 0 {
 		p.removeLastSource()
@@ -185,7 +191,7 @@ func (p *participant) removeLastSource() {
 // runWorkload does not wait for outcomes, so changes also queue up during an outage. Every fifth
 // participant is four times as busy as the others.
 func (p *participant) runWorkload(active, calls context.Context) {
-	maxDelaySeconds := 4.0
+	maxDelaySeconds := 4 * *changeDelayFactor
 	if p.index%5 == 1 {
 		maxDelaySeconds /= 4
 	}

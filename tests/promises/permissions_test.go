@@ -23,7 +23,8 @@ type permissionLog struct {
 	mutex         sync.Mutex
 	events        map[uint64]observedEvent
 	confirmations []confirmation
-	// timelines caches the results of buildTimeline.
+	// sequences caches the sorted keys of events, and timelines the results of buildTimeline.
+	sequences []uint64
 	timelines map[delivery][]prohibition
 }
 
@@ -37,6 +38,9 @@ type confirmation struct {
 	history.Command
 	end time.Duration
 }
+
+// hiddenReceiver is the receiver of a delivery to a recorder, which receives every group.
+const hiddenReceiver = "(hidden)"
 
 type delivery struct{ trackID, publisher, receiver string }
 
@@ -53,8 +57,10 @@ func newPermissionLog() *permissionLog {
 func (l *permissionLog) addEvent(event protocol.Event, now time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if _, found := l.events[event.Sequence]; !found {
+	if known, found := l.events[event.Sequence]; !found {
 		l.events[event.Sequence] = observedEvent{event, now}
+	} else if known.Type == protocol.EventSkipped {
+		l.events[event.Sequence] = observedEvent{event, known.firstSeen}
 	}
 }
 
@@ -95,7 +101,10 @@ func (l *permissionLog) findProhibition(d delivery, sent time.Duration) string {
 
 func (l *permissionLog) buildTimeline(d delivery) []prohibition {
 	timeline, state := []prohibition{{}}, deliveryState{delivery: d, groups: map[string]string{}, isSubscribed: true}
-	for _, sequence := range slices.Sorted(maps.Keys(l.events)) {
+	if len(l.sequences) != len(l.events) {
+		l.sequences = slices.Sorted(maps.Keys(l.events))
+	}
+	for _, sequence := range l.sequences {
 		state.applyEvent(l.events[sequence].Event)
 		if reason := state.getProhibition(); reason != timeline[len(timeline)-1].reason {
 			timeline = append(timeline, prohibition{sequence, reason})
@@ -175,7 +184,7 @@ func (s *deliveryState) getProhibition() string {
 		return "the track is muted"
 	case !s.isSubscribed:
 		return "the receiver is not subscribed"
-	case publisherGroup != receiverGroup && publisherGroup != "*" && (publisherGroup != "main" || receiverGroup != "*"):
+	case s.receiver != hiddenReceiver && publisherGroup != receiverGroup && publisherGroup != "*" && (publisherGroup != "main" || receiverGroup != "*"):
 		return fmt.Sprintf("the publisher is in %s and the receiver in %s", publisherGroup, receiverGroup)
 	}
 	return ""

@@ -27,9 +27,14 @@ func (r *sessionRecorder) newConfig(onWelcome func(protocol.Welcome), onStandby 
 	return client.Config{
 		OnEvent: r.recordEvent, OnStateChange: r.recordState, OnPacket: r.recordPacket,
 		Trace: &client.Trace{
-			Sent: r.RecordSent, Closed: r.RecordDisconnected, Activated: r.RecordActivated, Requested: r.RecordRequested, Completed: r.RecordCompleted,
+			Sent: func(generation uint64, url string, message protocol.ClientMessage) {
+				r.RecordSent(generation, url, message)
+				r.run.capture.countBallot(r, message.Vote, true)
+			},
+			Closed: r.RecordDisconnected, Activated: r.RecordActivated, Requested: r.RecordRequested, Completed: r.RecordCompleted,
 			Received: func(generation uint64, url string, message protocol.ServerMessage) {
 				r.RecordReceived(generation, url, message)
+				r.run.capture.countBallot(r, message.Ballot, false)
 				if heartbeat := message.Heartbeat; heartbeat != nil && heartbeat.Link != nil {
 					onStandby(heartbeat.Link.URL)
 				}
@@ -77,6 +82,7 @@ func (r *sessionRecorder) recordPacket(received client.Packet) {
 	if *usesSimulcast && packet.Keyframe && r.isOtherLayer(received, packet.Number) {
 		return
 	}
+	r.run.recordings.addDelivery(received.TrackID, r.participant.room, payloadSuffix{packet.Number, packet.Sent})
 	packet.RTP = history.RTPPosition{SequenceNumber: received.RTP.SequenceNumber, Timestamp: received.RTP.Timestamp}
 	r.RecordPacketReceived(received.TrackID, received.Node, packet, r.run.readClock())
 }

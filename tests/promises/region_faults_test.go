@@ -47,7 +47,7 @@ func findRegion(nodeIndex int) region {
 			r.nodeIndexes = append(r.nodeIndexes, index)
 		}
 	}
-	for index := range *memberCount {
+	for index := range getCells().CountStores() * *memberCount {
 		if getRegions().GetMemberRegion(index) == r.index {
 			r.memberIndexes = append(r.memberIndexes, index)
 		}

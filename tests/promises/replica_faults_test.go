@@ -2,6 +2,7 @@ package promises_test
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
@@ -91,9 +92,11 @@ func (s *replicaSet) pauseStandby() {
 // isolateStandbyWithStudents leaves the students only a standby that gets no batch and cannot claim. They
 // never learn of the command, so it holds only if that standby stops forwarding before the confirmation.
 func (s *replicaSet) isolateStandbyWithStudents() {
+	var resumes sync.WaitGroup
+	defer resumes.Wait()
 	for _, p := range s.room.participants[1:] {
 		if p.lockIfConnected() {
-			defer p.unlockWhenResumed()
+			defer resumes.Go(p.unlockWhenResumed)
 			defer s.pinParticipant(p, s.standby)()
 			defer blockGates(slices.Concat(p.mediaGates[:s.standby], p.mediaGates[s.standby+1:])...)()
 		}
@@ -108,10 +111,11 @@ func (s *replicaSet) isolateStandbyWithStudents() {
 func (s *replicaSet) crashInStoreOutage(hasSecondFailure bool) {
 	s.storeLock.Lock()
 	defer s.storeLock.Unlock()
-	defer s.recordMemberFaults(history.PauseStoreMember, s.random.Perm(*memberCount))()
+	cellIndex := getCells().GetNodeCell(s.owner)
+	defer s.recordMemberFaults(history.PauseStoreMember, s.shuffleMembers(cellIndex))()
 	s.moderateStudent(1)
 	time.Sleep(s.random.drawDuration(0, 0.5))
-	for _, member := range s.cluster.Members {
+	for _, member := range s.cluster.ListCellMembers(cellIndex) {
 		member.Pause()
 	}
 	time.Sleep(s.random.drawDuration(0, 1))
@@ -121,7 +125,7 @@ func (s *replicaSet) crashInStoreOutage(hasSecondFailure bool) {
 		defer s.failNode(s.standby)()
 		time.Sleep(s.random.drawDuration(0.2, 3))
 	}
-	for _, member := range s.cluster.Members {
+	for _, member := range s.cluster.ListCellMembers(cellIndex) {
 		member.Resume()
 	}
 	s.waitForMembers()

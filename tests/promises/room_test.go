@@ -6,6 +6,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wovenleaf/rsfu/client"
 	"github.com/wovenleaf/rsfu/internal/tools/loadtest/history"
 	"github.com/wovenleaf/rsfu/protocol"
@@ -31,6 +33,8 @@ type room struct {
 	// commands belongs to the moderator's goroutine.
 	commands    []history.Command
 	permissions *permissionLog
+	// cellName is that of the final reads, or empty without cells.
+	cellName string
 }
 
 func newRoom(run *run, name string, size int) *room {
@@ -42,9 +46,26 @@ func newRoom(run *run, name string, size int) *room {
 }
 
 func (r *room) joinParticipants(calls context.Context) {
+	const participantsPerJoin = 25
+	var joins errgroup.Group
+	joins.SetLimit(1 + len(r.participants)/participantsPerJoin)
 	for _, p := range r.participants {
-		p.joinRoom(calls, true)
+		joins.Go(func() error { p.joinRoom(calls, true); return nil })
 	}
+	_ = joins.Wait()
+}
+
+// startLate lets all first joins and a ban reach random nodes at once, and then runs the workload.
+func (r *room) startLate(active, calls context.Context) {
+	random := newGenerator(r.name + "/start")
+	sleepFor(active, random.drawDuration(0, 0.8*duration.Seconds()))
+	var requests sync.WaitGroup
+	for _, p := range r.participants {
+		requests.Go(func() { p.joinRoom(calls, true) })
+	}
+	r.sendCommand(calls, random, history.Ban, permanentlyBanned)
+	requests.Wait()
+	r.runWorkload(active, calls)
 }
 
 func (r *room) runWorkload(active, calls context.Context) {

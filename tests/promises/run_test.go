@@ -31,6 +31,7 @@ const (
 	// settleDuration precedes the quiet period. It is the promised time to settle a negotiation.
 	settleDuration = 5 * time.Second
 	pollInterval   = 50 * time.Millisecond
+	minRoomSize    = 3
 )
 
 // run is one cluster with its workload.
@@ -46,7 +47,10 @@ type run struct {
 	nodeLogs         *nodelog.Scanner
 	// adminToken authorizes requests to the admin API.
 	adminToken string
-	rooms      []*room
+	// adminTokenPath is a file with adminToken, for the command line.
+	adminTokenPath string
+	rooms          []*room
+	recordings     *recordings
 	// ledger is a room that has bans and no participant. lateLedger is another, whose commands belong to lateFaults.
 	ledger, lateLedger *room
 	// nodeLocks are held during each node's fault.
@@ -59,7 +63,12 @@ type run struct {
 
 func startRun(t *testing.T) *run {
 	require.GreaterOrEqual(t, *nodeCount, 3, "-nodes")
-	require.Contains(t, []int{3, 5}, *memberCount, "-members")
+	if *hasTwoWinners {
+		*nodeCount, *memberCount, *roomCount, *auditsWire, *hasFastCamera = 3, 1, 1, true, true
+	} else {
+		require.Contains(t, []int{3, 5}, *memberCount, "-members")
+	}
+	require.Zero(t, *nodeCount%getCells().CountStores(), "-cells must divide -nodes")
 	require.Positive(t, *roomCount, "-rooms")
 	if *binaryPath == "" {
 		*binaryPath = clustertest.BuildBinary(t)
@@ -78,6 +87,7 @@ func startRun(t *testing.T) *run {
 	require.NoError(t, err)
 	t.Logf("seed %d, started at %s", *seed, time.Now().Format(time.RFC3339Nano))
 	r.capture = newCapture(r.readClock)
+	observeClientKeys(r.capture)
 	r.network = newNetwork(t, r.capture)
 	r.receiver = newReceiver(r)
 	nodeArguments := []string{"--webhook-url", r.receiver.getURL()}
@@ -86,7 +96,8 @@ func startRun(t *testing.T) *run {
 		r.isFinalized.Store(true)
 	}
 	r.cluster = clustertest.Start(t, localcluster.Config{
-		Binary: cmp.Or(*previousBinaryPath, *binaryPath), Directory: *outputDirectory, NodeCount: *nodeCount, StoreMemberCount: *memberCount, Regions: getRegions(),
+		Binary: cmp.Or(*firstBinaryPath, *previousBinaryPath, *binaryPath), Directory: *outputDirectory, NodeCount: *nodeCount,
+		StoreMemberCount: getCells().CountStores() * *memberCount, Regions: getRegions(), Cells: getCells(),
 		Router: r.network, RouteMember: r.network.routeMember, NodeArguments: nodeArguments,
 	})
 	var logPaths []string
@@ -94,10 +105,15 @@ func startRun(t *testing.T) *run {
 		logPaths = append(logPaths, node.LogPath)
 	}
 	r.nodeLogs = nodelog.NewScanner(logPaths)
-	r.adminToken = r.readSecret("admin")
+	r.adminToken, r.adminTokenPath = r.readSecret("admin"), filepath.Join(*outputDirectory, "admin.token")
+	require.NoError(t, os.WriteFile(r.adminTokenPath, []byte(r.adminToken), 0o600))
+	if *firstBinaryPath != "" {
+		r.replaceAllProcesses(*previousBinaryPath, *previousBinaryPath)
+	}
+	r.recordings = newRecordings(r)
 	r.receiver.startServing(r.readSecret("webhook"))
 	for index := range *roomCount {
-		r.rooms = append(r.rooms, newRoom(r, fmt.Sprintf("room-%d", index), max(*largestRoomSize/(index+1), 3)))
+		r.rooms = append(r.rooms, newRoom(r, fmt.Sprintf("room-%d", index), max(*largestRoomSize/(index+1), minRoomSize)))
 	}
 	r.ledger, r.lateLedger = newRoom(r, "ledger", 0), newRoom(r, "late-ledger", 0)
 	return r
@@ -123,7 +139,13 @@ func (r *run) readSecret(purpose string) string {
 	return strings.TrimSpace(string(output))
 }
 
-func (r *run) recordHistory() (directory string) {
+// runCommand runs a command of rsfu against a random node's admin API.
+func (r *run) runCommand(random generator, arguments ...string) (output []byte, err error) {
+	arguments = append(arguments, "--admin-url", r.drawAdminNode(random).AdminURL, "--admin-token-file", r.adminTokenPath)
+	return exec.CommandContext(r.t.Context(), *binaryPath, arguments...).CombinedOutput()
+}
+
+func (r *run) recordHistory() {
 	// Joins, requests and commands are retried until calls ends.
 	calls, cancelCalls := context.WithCancel(r.t.Context())
 	defer cancelCalls()
@@ -139,9 +161,16 @@ func (r *run) recordHistory() (directory string) {
 	workload.Go(func() { r.visitRooms(func(room *room) { room.runWorkload(active, calls) }) })
 	workload.Go(func() { r.ledger.changeBans(active, calls) })
 	workload.Go(func() { r.ledger.pollState(active) })
+	var lateRooms []*room
+	for index := range *lateRoomCount {
+		late := newRoom(r, fmt.Sprintf("late-room-%d-%d", *seed, index), minRoomSize)
+		lateRooms = append(lateRooms, late)
+		workload.Go(func() { late.startLate(active, calls) })
+	}
 	r.injectFaults(active)
 	callTimer.Reset(recoveryTimeout)
 	workload.Wait()
+	r.rooms = append(r.rooms, lateRooms...)
 	r.visitRooms(func(room *room) { room.waitForWebhooks(calls) })
 
 	r.recorder.MarkPhase(history.MeasureEnd)
@@ -154,10 +183,10 @@ func (r *run) recordHistory() (directory string) {
 	r.visitRooms(func(room *room) { room.auditState(calls) })
 	// The recording ends before any session does, which the others would observe.
 	require.NoError(r.t, r.recorder.Close())
+	r.recordings.stopProcesses()
 	for _, p := range r.listParticipants() {
 		p.closeSession()
 	}
-	return r.historyDirectory
 }
 
 // visitRooms calls visit for all rooms concurrently.

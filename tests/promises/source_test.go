@@ -76,6 +76,12 @@ func (s *source) stopWriting() {
 	s.stop <- struct{}{}
 }
 
+func (s *source) countPackets() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.nextNumber
+}
+
 func (s *source) setMuted(session *client.Session, isMuted bool) *client.Call {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -32,8 +32,11 @@ var storeFaults = faultSet{
 	}),
 	"member-without-nodes": newStoreFault(countMinority, func(i *injection, members []*localcluster.Member) {
 		for _, member := range members {
-			for _, gates := range i.network.storeGates {
-				defer blockGates(gates[slices.Index(i.cluster.Members, member)])()
+			memberIndex := slices.Index(i.cluster.Members, member)
+			for nodeIndex, gates := range i.network.storeGates {
+				if getCells().GetNodeCell(nodeIndex) == memberIndex / *memberCount {
+					defer blockGates(gates[memberIndex%*memberCount])()
+				}
 			}
 		}
 		i.holdStoreFault()
@@ -56,16 +59,16 @@ var storeFaults = faultSet{
 func countMinority() int { return *memberCount / 2 }
 func countAll() int      { return *memberCount }
 
-// newStoreFault selects random members, of which the first is the leader half of the time. After
+// newStoreFault selects random members of one store, of which the first is the leader half of the time. After
 // disruptMembers it starts those that are dead, and waits until all are ready.
 func newStoreFault(countMembers func() int, disruptMembers func(*injection, []*localcluster.Member)) func(*injection) {
 	return func(i *injection) {
 		i.storeLock.Lock()
 		defer i.storeLock.Unlock()
-		indexes := i.random.Perm(*memberCount)
+		indexes := i.shuffleMembers(drawCell(i.random))
 		ctx, cancel := context.WithTimeout(i.active, time.Second)
 		defer cancel()
-		if leader, err := i.cluster.FindStoreLeader(ctx); i.random.IntN(2) == 0 && err == nil {
+		if leader, err := i.cluster.FindStoreLeader(ctx); i.random.IntN(2) == 0 && err == nil && slices.Contains(indexes, leader) {
 			indexes[slices.Index(indexes, leader)], indexes[0] = indexes[0], leader
 		}
 		indexes = indexes[:countMembers()]

@@ -27,7 +27,7 @@ type sentPacket struct {
 // auditPackets sends packets to a student 10 s into a run. prepareLog gets the id of the first track.
 func auditPackets(t *testing.T, packets []sentPacket, prepareLog func(log *permissionLog, trackID string)) (reports []string) {
 	key, c, permissions := masterKey{1}, newCapture(nil), newPermissionLog()
-	c.findKeys(slices.Concat(mirroredKeyPrefix, key[:]))
+	c.findKeys(slices.Concat(mirroredKeyPrefix, key[:], make([]byte, len(key))))
 	context, err := srtp.CreateContext(key[:masterKeyBytes], key[masterKeyBytes:], srtp.ProtectionProfileAeadAes128Gcm)
 	require.NoError(t, err)
 	report, err := context.EncryptRTCP(nil, []byte{0x80, 201, 0, 1, 0, 0, 0, 9}, nil)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
-	"maps"
 	"slices"
 	"testing"
 
@@ -23,17 +22,13 @@ const (
 	maxIndexDistance = 1 << 15
 	// keySampleCount is the number of SRTCP packets of a socket on which each key is tried.
 	keySampleCount = 2
-	maxReportCount = 5
 )
 
 // wireAudit judges the captured datagrams. It decrypts them with pion, and shares no code with the nodes or the checker.
 type wireAudit struct {
 	t       *testing.T
 	capture *capture
-	// counts has the cases by name, and violationCounts the violations by rule.
-	counts, violationCounts map[string]int
-	// reports describes the first maxReportCount violations of each rule.
-	reports []string
+	findings
 }
 
 // transportAudit has everything that was sent under one key.
@@ -68,75 +63,78 @@ type numberedContent struct {
 	payload   string
 }
 
-// receivedDatagram is a datagram with its socket.
-type receivedDatagram struct {
-	capturedDatagram
-	socket *capturedSocket
+// flow is one direction of a socket.
+type flow struct {
+	socket    *capturedSocket
+	datagrams []capturedDatagram
+	isUplink  bool
 }
 
-func (d receivedDatagram) String() string {
-	return fmt.Sprintf("%s/%s at %v from %s", d.socket.receiver.room.name, d.socket.receiver.identity, d.arrival, d.socket.address)
+// flowDatagram is a datagram with its flow.
+type flowDatagram struct {
+	capturedDatagram
+	*flow
+}
+
+func (d flowDatagram) String() string {
+	return fmt.Sprintf("%s/%s at %v, node %s, uplink %t", d.socket.receiver.room.name, d.socket.receiver.identity, d.arrival, d.socket.address, d.isUplink)
 }
 
 func assertValidWire(t *testing.T, c *capture) {
 	audit := auditWire(t, c)
-	for _, name := range slices.Sorted(maps.Keys(audit.counts)) {
-		t.Logf("wire: %8d %s", audit.counts[name], name)
-	}
-	for _, report := range audit.reports {
-		t.Error(report)
-	}
-	assert.Empty(t, audit.violationCounts, "violations on the wire")
-	assert.NotZero(t, audit.counts["media packets"], "no packet was decrypted: -wire needs --moving-transport in -node-flags")
+	audit.assertNoViolation(t, "wire")
+	assert.NotZero(t, audit.counts["media packets"], "no packet was decrypted: -wire needs --moving-transport in -node-flags, or the tag clientkeys")
 }
 
 func auditWire(t *testing.T, c *capture) *wireAudit {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	audit := &wireAudit{t: t, capture: c, counts: map[string]int{}, violationCounts: map[string]int{}}
-	sockets := slices.Clone(c.sockets)
+	audit := &wireAudit{t: t, capture: c, findings: newFindings()}
+	var flows []*flow
+	for _, socket := range c.sockets {
+		flows = append(flows, &flow{socket, socket.datagrams, false}, &flow{socket, socket.sentDatagrams, true})
+	}
 	for key := range c.keys {
 		context, err := srtp.CreateContext(key[:masterKeyBytes], key[masterKeyBytes:], srtp.ProtectionProfileAeadAes128Gcm)
 		require.NoError(t, err)
 		transport := &transportAudit{audit, context, map[nonce][]byte{}, map[uint32]*streamAudit{}}
-		var datagrams []receivedDatagram
+		var datagrams []flowDatagram
 		addresses := map[string]bool{}
-		sockets = slices.DeleteFunc(sockets, func(socket *capturedSocket) bool {
-			if !transport.ownsSocket(socket) {
+		flows = slices.DeleteFunc(flows, func(f *flow) bool {
+			if !transport.ownsFlow(f) {
 				return false
 			}
-			addresses[socket.address] = true
-			for _, datagram := range socket.datagrams {
-				datagrams = append(datagrams, receivedDatagram{datagram, socket})
+			if !f.isUplink {
+				addresses[f.socket.address] = true
+			}
+			for _, datagram := range f.datagrams {
+				datagrams = append(datagrams, flowDatagram{datagram, f})
 			}
 			return true
 		})
-		audit.counts[fmt.Sprintf("keys used by %d nodes", min(len(addresses), 3))]++
-		slices.SortStableFunc(datagrams, func(a, b receivedDatagram) int { return int(a.arrival - b.arrival) })
+		if len(addresses) > 0 {
+			audit.counts[fmt.Sprintf("keys used by %d nodes", min(len(addresses), 3))]++
+		}
+		slices.SortStableFunc(datagrams, func(a, b flowDatagram) int { return int(a.arrival - b.arrival) })
 		for _, datagram := range datagrams {
 			transport.checkDatagram(datagram)
 		}
 	}
-	for _, socket := range sockets {
-		audit.counts["datagrams without a key"] += len(socket.datagrams)
+	for _, f := range flows {
+		audit.counts["datagrams without a key"] += len(f.datagrams)
 	}
+	audit.checkBallots()
 	return audit
-}
-
-func (a *wireAudit) reportViolation(rule string, datagram receivedDatagram, format string, arguments ...any) {
-	if a.violationCounts[rule]++; a.violationCounts[rule] <= maxReportCount {
-		a.reports = append(a.reports, fmt.Sprintf("%s: %v: %s", rule, datagram, fmt.Sprintf(format, arguments...)))
-	}
 }
 
 func isRTCP(datagram []byte) bool {
 	return datagram[1] >= 192 && datagram[1] <= 223 // RFC 5761, section 4
 }
 
-// ownsSocket tries the key on SRTCP, whose index is explicit.
-func (a *transportAudit) ownsSocket(socket *capturedSocket) bool {
+// ownsFlow tries the key on SRTCP, whose index is explicit.
+func (a *transportAudit) ownsFlow(f *flow) bool {
 	sampleCount := 0
-	for _, datagram := range socket.datagrams {
+	for _, datagram := range f.datagrams {
 		if !isRTCP(datagram.data) {
 			continue
 		}
@@ -150,7 +148,7 @@ func (a *transportAudit) ownsSocket(socket *capturedSocket) bool {
 	return false
 }
 
-func (a *transportAudit) checkDatagram(datagram receivedDatagram) {
+func (a *transportAudit) checkDatagram(datagram flowDatagram) {
 	data := datagram.data
 	if isRTCP(data) {
 		if _, err := a.context.DecryptRTCP(nil, data, nil); err != nil {
@@ -175,9 +173,12 @@ func (a *transportAudit) checkDatagram(datagram receivedDatagram) {
 	a.checkNonce(nonce{false, ssrc, index}, datagram)
 	stream.highestIndex = max(index, stream.highestIndex)
 	var packet rtp.Packet
-	if data[1]&0x7f == advancePayloadType {
+	switch {
+	case datagram.isUplink:
+		a.counts["packets of clients"]++
+	case data[1]&0x7f == advancePayloadType:
 		a.counts["advance packets"]++
-	} else if assert.NoError(a.t, packet.Unmarshal(plaintext), "%v", datagram) {
+	case assert.NoError(a.t, packet.Unmarshal(plaintext), "%v", datagram):
 		a.checkPacket(stream, &packet, datagram, index+maxIndexDistance < stream.highestIndex)
 	}
 }
@@ -200,7 +201,7 @@ func (a *transportAudit) decryptRTP(stream *streamAudit, ssrc uint32, datagram [
 	return plaintext
 }
 
-func (a *transportAudit) checkNonce(used nonce, datagram receivedDatagram) {
+func (a *transportAudit) checkNonce(used nonce, datagram flowDatagram) {
 	a.counts["nonces"]++
 	if first, found := a.datagramsByNonce[used]; !found {
 		a.datagramsByNonce[used] = datagram.data
@@ -215,18 +216,21 @@ func (s *streamAudit) isMergedCopy(firstNumber int64, content numberedContent) b
 }
 
 // checkPacket takes with isOutdated that a receiver rejects the packet, because it estimates another rollover counter.
-func (a *transportAudit) checkPacket(stream *streamAudit, packet *rtp.Packet, datagram receivedDatagram, isOutdated bool) {
+func (a *transportAudit) checkPacket(stream *streamAudit, packet *rtp.Packet, datagram flowDatagram, isOutdated bool) {
 	number := int64(packet.SequenceNumber)
 	if stream.highestNumber >= 0 {
 		number = stream.highestNumber + int64(int16(packet.SequenceNumber-uint16(stream.highestNumber)))
 	}
 	stream.highestNumber = max(number, stream.highestNumber)
 	content := numberedContent{datagram.socket.address, packet.Timestamp, string(packet.Payload)}
-	if first, found := stream.contents[number]; !found {
+	switch first, found := stream.contents[number]; {
+	case isOutdated && *hasTwoWinners:
+		// The loser keeps forwarding there. The winner uses its numbers again once the client can no longer accept them.
+	case !found:
 		stream.contents[number] = content
-	} else if first.timestamp != content.timestamp || first.payload != content.payload {
+	case first.timestamp != content.timestamp || first.payload != content.payload:
 		a.reportViolation("one number has two contents", datagram, "SSRC %d, number %d: %x, then %x", packet.SSRC, number, first, content)
-	} else if first.address != content.address {
+	case first.address != content.address:
 		a.counts["numbers that two nodes have sent"]++
 	}
 	if len(packet.Payload) == 0 {
