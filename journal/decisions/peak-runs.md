@@ -194,6 +194,12 @@ It had 141 evacuations, 79 of them during or after the zone's loss. The restart 
 **Question.** A survivor of the zone needs a sixth more packets than its link carries, and half of them are audio. [Packets of 60 ms](long-audio-packets.md) should save a third of the link.
 Do they come soon enough in a takeover, and does the return to 20 ms cause new loss? Only these links have the packet limit and the stalls. The runs alternate with 15c6ba23 on one set of 27 machines.
 
+They took 29 core-hours, and [that entry](long-audio-packets.md#results) has the results.
+
+## Run 8: long audio packets
+
+**Question.** With long packets a survivor needs fewer packets than a node did before the fault. Does the peak then hold on 60 nodes, with their starved hosts and the rare trials of short packets? If not, what is next in the way?
+
 ## What stands in the way
 
 **The links.** A survivor of the zone needs 220,000 to 260,000 packets a second with reduced cameras. In run 6, the best links carried 268,000, and a third of them dropped packets from about 210,000 on. The nodes' machines were idle for 40% meanwhile.
