@@ -99,7 +99,8 @@ func (r *router) finishReport() {
 	s, packetsOut := &r.shedding, r.room.usage.packetsOut.Load()
 	seconds := r.now.Sub(s.reportedAt).Seconds()
 	s.report.PacketRate = float64(packetsOut-s.packetsOut) / max(seconds, maintenanceInterval.Seconds())
-	packetRate := s.reducedBitrate/videoPacketBits + s.longPackets.update(r, max(r.now.Sub(s.reportedAt), maintenanceInterval))
+	s.report.SavedPacketRate = s.longPackets.update(r, max(r.now.Sub(s.reportedAt), maintenanceInterval))
+	packetRate := s.reducedBitrate/videoPacketBits + s.report.SavedPacketRate
 	if demand, allocation := s.report.Demand, s.report.Allocation; s.directive.IsActive {
 		packetRate += (demand.Audio-allocation.Audio)/audioPacketBits + (demand.Video-allocation.Video)/videoPacketBits
 	}

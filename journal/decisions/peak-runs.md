@@ -200,6 +200,34 @@ They took 29 core-hours, and [that entry](long-audio-packets.md#results) has the
 
 **Question.** With long packets a survivor needs fewer packets than a node did before the fault. Does the peak then hold on 60 nodes, with their starved hosts and the rare trials of short packets? If not, what is next in the way?
 
+One run of 32037b6e with a trace, 121 core-hours. 8 of the nodes' machines and 11 of the clients' were starved. The restore times are those of the 37,830 people on other machines, in seconds.
+
+| Phase | Limit | Measured | Why the last were last |
+| --- | --- | --- | --- |
+| One join: p50; p99; max | 0.2 to 1.0 | 0.64; 2.2; 10.7 | Not traced |
+| Crashes: p50; p99 | 0.15; 0.37 | 0.26; 0.46 and 0.27; 0.84 | Waiting for video. Detection took at most 0.25 at p99 |
+| Pauses | 0.38; 0.60 | 0.43 to 0.65; 0.62, 1.2 and 1.0 | Detection. The owner of the second had just reported a full link |
+| A zone is lost: p50; p99; max | 0.38; 0.60 | 0.46; 2.5; 6.5 | About five survivors lost 15 to 50% for up to a second, and their keyframes had to be repeated. 1.7% of the audio was lost |
+
+The nodes' machines computed for 26% of the time, spent 29% in the kernel, were idle for 37% and lost 8%. During the zone's loss the median survivor's link had 137,000 packets a second, as many as before the first fault.
+The trace showed that **the links' capacity is no longer the cause of most loss.** A node began to lose over 10% about four times a minute, nearly whatever it sent:
+
+| Output before the loss, thousand packets a second | 60 to 80 | 80 to 100 | 100 to 120 | 120 to 140 | 140 to 160 | Above |
+| --- | --- | --- | --- | --- | --- | --- |
+| Starts of loss per minute, on hosts that withheld under 8% | 1.5 | 4.0 | 3.3 | 3.6 | 2.5 | 7.6 |
+| On the others | 3.2 | 5.6 | 6.1 | 4.4 | 6.3 | |
+
+A node sends less after a loss, so the left columns have the noisier moments, and the table understates the effect of the rate. These are stalls of the host or its tunnel, and a queue of 2,000 packets covers 15 ms of them.
+I had planned to keep the cameras reduced for longer, and dropped that for this table. The stalls misled the node in three ways:
+
+1. **Three of them in 10 s counted as a full link,** on 24 of the 60 nodes. That caused most of the 500 evacuations, and made overload seem common just when one starved node needed relief. It now takes 20 s.
+2. **Such a node gave up half of its rooms,** because it compared its reduced output with the full demand. It then looked empty, and got more of the zone than its host could carry. A long packet now counts as three, so rooms leave only until the cameras fit.
+3. **It paused video while the loss was already ending.** It now waits while the loss falls by 30% per window.
+
+## Short runs on 12 nodes: the moving transport's gate
+
+**Question.** Do those three rules end the needless moves? And is a lost zone with `--moving-transport` now no worse than without it, as [the gate](moving-transport.md) requires? The two settings alternate on one set of 27 machines.
+
 ## What stands in the way
 
 **The links.** A survivor of the zone needs 220,000 to 260,000 packets a second with reduced cameras. In run 6, the best links carried 268,000, and a third of them dropped packets from about 210,000 on. The nodes' machines were idle for 40% meanwhile.

@@ -32,6 +32,8 @@ type RoomReport struct {
 	// PacketRate is the room's output per second since its previous report, and Feedback what has arrived since then.
 	PacketRate float64
 	Feedback   Feedback
+	// SavedPacketRate is the number of packets per second that long audio packets save.
+	SavedPacketRate float64
 	// IsLate and Backlog come from the room's BacklogMeter.
 	IsLate  bool
 	Backlog Backlog
@@ -66,6 +68,8 @@ type Controller struct {
 	// resumedAt is the end of the last stall.
 	resumedAt time.Time
 	directive Directive
+	// savedPacketRate is the sum over the reports.
+	savedPacketRate float64
 }
 
 // ReportRoom replaces the report of the room with roomID.
@@ -107,6 +111,9 @@ func (c *Controller) GetStatus() Status {
 		status.Cause, status.LinkPacketRate, status.LinkBitrate = Link, carried.packets, carried.bits
 	default:
 		status.IsLinkSuspected = isLinkLimited
+	}
+	if status.LinkPacketRate > 0 {
+		status.LinkPacketRate += c.savedPacketRate
 	}
 	return status
 }
@@ -151,7 +158,7 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 }
 
 func (c *Controller) collectDemands(now time.Time) (allocation Traffic) {
-	c.rooms = c.rooms[:0]
+	c.rooms, c.savedPacketRate = c.rooms[:0], 0
 	lifetime := reportLifetime
 	if c.cpu.spareShare >= minIdleShare {
 		lifetime = idleReportLifetime
@@ -159,7 +166,9 @@ func (c *Controller) collectDemands(now time.Time) (allocation Traffic) {
 	for roomID, report := range c.reports {
 		if now.Sub(report.reportedAt) >= lifetime {
 			delete(c.reports, roomID)
-		} else if report.Demand.SubscriberCount > 0 {
+			continue
+		}
+		if c.savedPacketRate += report.SavedPacketRate; report.Demand.SubscriberCount > 0 {
 			c.rooms, allocation = append(c.rooms, report.Demand), allocation.Add(report.Allocation)
 		}
 	}

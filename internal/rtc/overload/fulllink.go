@@ -4,7 +4,8 @@ import "time"
 
 const (
 	// A link is full if its evidence recurs for minFullLinkTime, and the cameras never have their bitrate for minReliefTime in between.
-	minFullLinkTime = 10 * time.Second
+	// The stalls of a shared host, about four a minute, rarely form such a chain.
+	minFullLinkTime = 20 * time.Second
 	minReliefTime   = 1500 * time.Millisecond
 )
 

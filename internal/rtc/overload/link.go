@@ -50,7 +50,7 @@ type linkGovernor struct {
 }
 
 // update takes the directive under which the rooms have reported their demands and allocation. It starts a limit only once reduction is
-// exhausted, or for a surge that reduction has not anticipated.
+// exhausted and the loss no longer falls, or for a surge that reduction has not anticipated.
 func (g *linkGovernor) update(now time.Time, sample linkSample, rooms demands, allocation Traffic, directive Directive, reduction *reductionGovernor) {
 	g.bits.audioWeight, g.packets.audioWeight = 1, packetAudioWeight
 	if g.detector.addSample(sample); g.isSettling(now) {
@@ -122,7 +122,8 @@ func (g *linkGovernor) addWindow(now time.Time, shared sharedFeedback, reduction
 	}
 	isSurge := g.detector.isSurge(shared.loss) && !reduction.followsTakeover(now)
 	requiredCount := g.detector.getRequiredWindowCount(g.ineffectiveCount > 0 || isSurge)
-	mayShed := g.limit.IsActive || isSurge || reduction.isExhausted(now)
+	isReceding := g.detector.lossyWindowCount > 0 && shared.loss < persistentLossRatio*g.detector.lastLoss
+	mayShed := g.limit.IsActive || isSurge || reduction.isExhausted(now) && !isReceding
 	if excess = g.detector.addWindow(now, shared, isExcessive, requiredCount, mayShed); excess == 0 && !isExcessive {
 		g.ineffectiveCount = 0
 	}

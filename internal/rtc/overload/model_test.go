@@ -209,7 +209,8 @@ func (n *modelNode) reportRooms() {
 		shares, withheld := n.directive.PaddingShares, report.Demand.computeCost(1)-report.Allocation.computeCost(1)
 		output := computeRate(report.Allocation.Add(Traffic{shares.Audio * withheld, shares.Video * withheld}))
 		if n.followsPacketTime && followed.AsksForLongPackets(uint64(id)) {
-			output.packets -= computeRate(Traffic{Audio: report.Allocation.Audio}).packets * 2 / 3
+			report.SavedPacketRate = computeRate(Traffic{Audio: report.Allocation.Audio}).packets * 2 / 3
+			output.packets -= report.SavedPacketRate
 		}
 		n.output, report.PacketRate = rate{n.output.packets + output.packets, n.output.bits + output.bits}, output.packets
 		for range int(computeRate(report.Allocation).packets * (time.Duration(reportedCount) * modelStep).Seconds()) {

@@ -25,6 +25,17 @@ func TestLinkForHalfOfThePacketsPausesNothing(t *testing.T) {
 	assert.Positive(t, node.runFor(30*time.Second).shedTime)
 }
 
+func TestFullLinkReportsTheLoadThatItCarriesWithLongPackets(t *testing.T) {
+	t.Parallel()
+	const capacityShare = 0.6
+	node := startPacketLimitedSchool(capacityShare)
+	fullPacketRate := node.linkCapacity.packets / capacityShare
+	node.runFor(40 * time.Second)
+	status := node.controller.GetStatus()
+	assert.Equal(t, Link, status.Cause)
+	assert.InDelta(t, 0.9, status.LinkPacketRate/fullPacketRate, 0.1)
+}
+
 func TestShortPacketsAreTriedRarelyWhileTheLinkLacksCapacity(t *testing.T) {
 	t.Parallel()
 	node := startPacketLimitedSchool(1.6)

@@ -48,6 +48,32 @@ func TestSingleStallOfTheLinkReducesNothing(t *testing.T) {
 	require.Zero(t, node.runFor(3*time.Second).reducedTime)
 }
 
+func TestLossThatIsFallingPausesNothing(t *testing.T) {
+	t.Parallel()
+	node, fullOutput := startSchool()
+	node.maxQueueDelay = 10 * time.Millisecond
+	var shedTime time.Duration
+	for _, loss := range []float64{0.4, 0.4, 0.4, 0.4, 0.24, 0.12, 0.04, 0, 0, 0} {
+		node.linkCapacity.packets = (1 - loss) * (1 + subscriberRepairShare) * fullOutput.packets
+		shedTime += node.runFor(minLossWindow).shedTime
+	}
+	require.Zero(t, shedTime)
+}
+
+func TestStallsThatRecurForFifteenSecondsAreNoFullLink(t *testing.T) {
+	t.Parallel()
+	node, fullOutput := startSchool()
+	node.followsReduction, node.maxQueueDelay = true, 10*time.Millisecond
+	for range 4 {
+		node.linkCapacity.packets = 0.5 * fullOutput.packets
+		node.runFor(600 * time.Millisecond)
+		node.linkCapacity.packets = math.Inf(1)
+		counts := node.runFor(4400 * time.Millisecond)
+		require.Positive(t, counts.reducedTime)
+		require.Zero(t, counts.overloadTime)
+	}
+}
+
 func TestHedgedAudioOfALargeTakeoverLowersTheCamerasAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {

@@ -21,6 +21,7 @@ type Status struct {
 	Cause           Cause
 	IsLinkSuspected bool
 	// LinkPacketRate and LinkBitrate are the packets and bits per second that reached the subscribers when the node's link
-	// was last full. Both are 0 unless that is confirmed and recent.
+	// was last full. Both are 0 unless that is confirmed and recent. A long audio packet counts as the short ones that it
+	// replaces, so that rooms leave only until the cameras fit.
 	LinkPacketRate, LinkBitrate float64
 }
