@@ -77,6 +77,21 @@ func TestTimelineThatIsCutAtAnyByteIsReadable(t *testing.T) {
 	}
 }
 
+func TestTimelineThatAnEditorHasSavedIsReadable(t *testing.T) {
+	part := createPart(t, t.TempDir(), "algebra", lessonStart)
+	part.AddEntry(Entry{Type: EntryEvent, Event: &protocol.Event{Type: protocol.EventLeft, Identity: "ada"}})
+	require.NoError(t, part.Flush(lessonStart))
+	expected, err := readPart(part.directory)
+	require.NoError(t, err)
+	path := filepath.Join(part.directory, timelineName)
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(path, []byte("\uFEFF"+strings.ReplaceAll(string(content), "\n", "\r\n\r\n")), FileMode))
+	saved, err := readPart(part.directory)
+	require.NoError(t, err)
+	require.Equal(t, expected, saved)
+}
+
 func TestReadLessonRefusesOtherContent(t *testing.T) {
 	directory := t.TempDir()
 	part := createPart(t, directory, "algebra", lessonStart)

@@ -9,10 +9,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/wovenleaf/rsfu/internal/platform/textfile"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -91,10 +93,13 @@ func readPart(directory string) (SavedPart, error) {
 	}
 	content, _, _ = bytes.Cut(content, []byte{0})
 	part := SavedPart{Directory: directory, SavedUntil: readProgress(directory)}
-	for line := range bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]) {
+	for index, line := range strings.Split(string(content[:bytes.LastIndexByte(content, '\n')+1]), "\n") {
+		if line = textfile.Trim(line); line == "" {
+			continue
+		}
 		var entry Entry
-		if err := cmp.Or(json.Unmarshal(line, &entry), entry.validate(len(part.Entries) == 0)); err != nil {
-			return SavedPart{}, fmt.Errorf("line %d of %q: %w", len(part.Entries)+1, path, err)
+		if err := cmp.Or(json.Unmarshal([]byte(line), &entry), entry.validate(len(part.Entries) == 0)); err != nil {
+			return SavedPart{}, fmt.Errorf("line %d of %q: %w", index+1, path, err)
 		}
 		if part.Entries = append(part.Entries, entry); entry.Type == EntryStarted && part.SavedUntil.IsZero() {
 			part.SavedUntil = entry.Time
