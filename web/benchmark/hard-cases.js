@@ -108,14 +108,19 @@ async function measureTrial({ usesTcp, usesTurn, blocksPage, runFault }, movingT
   }
 }
 
-const { values, positionals } = parseArgs({ allowPositionals: true, options: { runs: { type: "string", default: "3" } } });
+const { values, positionals } = parseArgs({
+  allowPositionals: true,
+  options: { runs: { type: "string", default: "3" }, modes: { type: "string", default: "links,moving" } },
+});
+const modes = values.modes.split(",");
+if (!modes.every((mode) => ["links", "moving"].includes(mode)))
+  throw new RangeError(`--modes is "${values.modes}", expected a list of links and moving`);
 if (!/^[1-9]\d*$/.test(values.runs)) throw new RangeError(`--runs is "${values.runs}", expected a positive integer`);
 const unknownCase = positionals.find((name) => !Object.hasOwn(CASES, name));
 if (unknownCase) throw new RangeError(`the case is "${unknownCase}", expected one of ${Object.keys(CASES).join(", ")}`);
 
 for (const name of positionals.length > 0 ? positionals : Object.keys(CASES)) {
   for (let runIndex = 0; runIndex < Number(values.runs); runIndex++) {
-    for (const mode of ["links", "moving"])
-      console.log(name, mode, JSON.stringify(await measureTrial(CASES[name], mode === "moving")));
+    for (const mode of modes) console.log(name, mode, JSON.stringify(await measureTrial(CASES[name], mode === "moving")));
   }
 }
