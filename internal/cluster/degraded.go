@@ -57,9 +57,12 @@ func (m *mover) listActivatedRooms() (ids []RoomID) {
 	return ids
 }
 
-// pollClaimers asks the standbys and peer whether they can claim.
+// pollClaimers asks peer whether it can claim. It asks the standbys too, unless no vote has shown that any node has the store.
 func (a *Agent) pollClaimers(peer store.Node) {
 	a.getFeedTarget(peer).isPollDue = true
+	if _, hasStore := a.reporter.getPeerWithStore(); !hasStore && a.permit.IsValid(a.now) {
+		return
+	}
 	for _, target := range a.feedTargets {
 		target.isPollDue = target.isPollDue || len(target.followers) > 0
 	}

@@ -116,3 +116,14 @@ func TestHelloIsNotRedirectedToAnOwnerThatHasLostTheStore(t *testing.T) {
 	f.advanceTime(500 * time.Millisecond)
 	f.requireClaim(store.ClaimIsolated)
 }
+
+func TestOwnerPollsOnlyOnePeerASecondWhileNoNodeHasTheStore(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.setReachablePeers([]store.Node{peerA, peerB}, 2)
+	f.createRooms(100, 100)
+	f.renewalsFail = true
+	f.advanceTime(5 * time.Second)
+	f.effects = nil
+	f.advanceTime(10 * time.Second)
+	require.LessOrEqual(t, len(filterEffects[cluster.SendFeed](f)), 10+2*5, "one poll a second, and each standby's refresh every 2 s")
+}

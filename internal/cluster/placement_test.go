@@ -75,10 +75,13 @@ func TestMinorLoadChangesArePublishedRarely(t *testing.T) {
 	id := f.createRooms(1000)[0]
 	f.setRoomSize(id, replica.Size{ParticipantCount: 10, SubscriptionCount: 1000})
 	require.Equal(t, cluster.Status{Ready: true, Rooms: 1, Participants: 10, Load: 1020, Capacity: capacity}, f.agent.Status())
-	f.advanceTime(30*time.Second - tick)
-	require.EqualValues(t, 1000, f.getPublishedRecord().Load)
-	f.advanceTime(tick)
+	var delay time.Duration
+	for ; f.getPublishedRecord().Load == 1000 && delay < time.Minute; delay += tick {
+		f.advanceTime(tick)
+	}
 	require.EqualValues(t, 1020, f.getPublishedRecord().Load)
+	require.Greater(t, delay, 20*time.Second)
+	require.Less(t, delay, 40*time.Second, "each incarnation has its own interval below the longest")
 
 	f.setRoomLoad(id, 2000)
 	f.advanceTime(time.Second - tick)

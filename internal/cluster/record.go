@@ -3,15 +3,16 @@ package cluster
 import (
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/cluster/placement"
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
 const (
 	// Every node watches every record, so the deliveries grow with the square of the node count. A node writes its record
-	// at most once per recordInterval, and once per minorChangeInterval while its load is within minorLoadChange of
+	// at most once per recordInterval, and once per half to whole minorChangeInterval while its load is within minorLoadChange of
 	// the published one, or its measured load within maxLoadJitter.
 	recordInterval      = time.Second
-	minorChangeInterval = 30 * time.Second
+	minorChangeInterval = 40 * time.Second
 	minorLoadChange     = 0.05
 	maxLoadJitter       = newRoomLoad / 2
 )
@@ -70,7 +71,9 @@ func (r *registrar) isRecordOutdated() bool {
 	loadChange := max(current.Load-stored.Load, stored.Load-current.Load)
 	isJitter := r.load.isMeasured() && loadChange < maxLoadJitter && stored.Load > 0 && current.Load > 0
 	isMinor := float64(loadChange) < minorLoadChange*float64(stored.Load) || isJitter
-	if isMinor && r.uptime-r.recordWrittenAt < minorChangeInterval {
+	// Nodes that have started together would otherwise keep writing in the same second.
+	offset := time.Duration(placement.Hash(r.self.Incarnation) % uint64(minorChangeInterval/2))
+	if isMinor && r.uptime-r.recordWrittenAt < minorChangeInterval-offset {
 		current.Load = stored.Load
 	}
 	return current != stored.NodeRecord || current.Quorum != r.writtenRecord.Quorum

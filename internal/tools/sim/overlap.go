@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"slices"
 	"strings"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// The faults of an overlap run start from regionLossStart on, at most maxOverlapGap apart, and all end at overlapEnd.
+	// The faults of an overlap run start from regionLossStart on, at most maxOverlapGap apart, and most end at overlapEnd.
 	maxOverlapGap = 3 * time.Second
 	overlapEnd    = regionLossStart + 28*time.Second
 	// overlapServiceTimeout covers the worst sequence: the end of an isolated owner's permit, a sweep past failed nodes, and a relay.
@@ -52,7 +53,7 @@ func (g *serviceGaps) recordSample(c *client, isServed bool, notBefore time.Dura
 	}
 }
 
-// RunOverlappingFaults simulates seed with two or three faults in quick succession, most of them on the nodes that a room
+// RunOverlappingFaults simulates seed with two to four faults in quick succession, most of them on the nodes that a room
 // needs next. One node stays healthy. Every client must have an owner and media within overlapServiceTimeout of the last fault.
 // Result.Counts has the longest times without them.
 func RunOverlappingFaults(seed uint64, trace io.Writer) Result {
@@ -73,7 +74,7 @@ func (w *world) scheduleOverlappingFaults(time.Duration) time.Duration {
 	at := regionLossStart
 	o.lastChangeAt = at
 	w.schedule(at, o.observeService)
-	for range 2 + w.random.IntN(2) {
+	for range 2 + w.random.IntN(3) {
 		w.schedule(at, o.injectFault)
 		at += w.drawDuration(0, drawItem(w, []time.Duration{maxOverlapGap / 10, maxOverlapGap}))
 	}
@@ -130,16 +131,21 @@ func (o *overlap) failNextClaimer(name string) {
 }
 
 func (o *overlap) failHost(role string, h *host) {
-	if slices.Contains(o.faultyHosts, h) || len(o.faultyHosts) >= len(o.hosts)-1 {
-		return
+	if !slices.Contains(o.faultyHosts, h) {
+		if len(o.faultyHosts) >= len(o.hosts)-1 {
+			return
+		}
+		o.faultyHosts = append(o.faultyHosts, h)
 	}
-	o.faultyHosts = append(o.faultyHosts, h)
 	f := fault{world: o.world, host: h, duration: overlapEnd - o.now}
+	if o.random.IntN(3) == 0 {
+		f.duration = o.drawDuration(0, 2*maxOverlapGap)
+	}
 	kind := drawItem(o.world, []string{"crash", "pause", "store", "clients", "signaling", "peers", "store and peers", "all"})
-	o.recordFault(role + " " + kind + " (" + h.name + ")")
+	o.recordFault(fmt.Sprintf("%s %s (%s, %s)", role, kind, h.name, f.duration.Round(time.Millisecond)))
 	switch kind {
 	case "crash":
-		h.restartsAt = overlapEnd
+		h.restartsAt = o.now + f.duration
 		h.node.exit()
 	case "pause":
 		h.node.pause(f.duration)

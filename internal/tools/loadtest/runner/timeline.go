@@ -69,9 +69,9 @@ func startTimeline(ctx context.Context, r *run, start time.Time) *timeline {
 	return t
 }
 
-// extendFaultPeriod runs when event has been undone. A crash without a restart ends when it happens.
+// extendFaultPeriod runs when event has been undone, or has started a task that undoes it. A crash without a restart ends when it happens.
 func (t *timeline) extendFaultPeriod(event scenario.Event) {
-	period := report.FaultPeriod{Start: event.At.Seconds(), End: time.Since(t.start).Seconds()}
+	period := report.FaultPeriod{Start: event.At.Seconds(), End: max(time.Since(t.start), min(event.At+event.For, t.scenario.Duration)).Seconds()}
 	if event.RestartAfter == scenario.MaxDuration {
 		period.End = period.Start
 	}
