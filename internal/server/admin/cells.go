@@ -55,20 +55,27 @@ type RestoreCellRequest struct {
 	PeerURL string `json:"peer_url"`
 }
 
+// cellRouter serves the paths below /v1/cells, and passes other requests to the cell that they concern.
+type cellRouter struct {
+	cells Cells
+	// cellName is empty in a node that belongs to no cell.
+	cellName string
+}
+
 // SetCells must precede the first request.
 func (s *Server) SetCells(cells Cells) {
-	s.cells, s.cellName = cells, cells.GetName()
+	s.cellRouter = cellRouter{cells: cells, cellName: cells.GetName()}
 }
 
-func (s *Server) listCells(request *http.Request) (any, error) {
-	return Page[Cell]{Items: s.cells.ListCells(request.Context())}, nil
+func (r *cellRouter) listCells(request *http.Request) (any, error) {
+	return Page[Cell]{Items: r.cells.ListCells(request.Context())}, nil
 }
 
-func (s *Server) initializeCell(request *http.Request) (any, error) {
-	return describeMapChange(s.cells.InitializeCell(request.Context(), request.PathValue("cell")))
+func (r *cellRouter) initializeCell(request *http.Request) (any, error) {
+	return describeMapChange(r.cells.InitializeCell(request.Context(), request.PathValue("cell")))
 }
 
-func (s *Server) setCell(request *http.Request) (any, error) {
+func (r *cellRouter) setCell(request *http.Request) (any, error) {
 	var body CellRequest
 	if err := decodeBody(request, &body); err != nil {
 		return nil, err
@@ -76,20 +83,20 @@ func (s *Server) setCell(request *http.Request) (any, error) {
 	if body.Weight != nil && (*body.Weight < 0 || *body.Weight > cell.MaxWeight) {
 		return nil, protocol.Errorf(CodeInvalidRequest, "weight is %d, expected 0 to %d", *body.Weight, cell.MaxWeight)
 	}
-	return describeMapChange(s.cells.SetCell(request.Context(), request.PathValue("cell"), body))
+	return describeMapChange(r.cells.SetCell(request.Context(), request.PathValue("cell"), body))
 }
 
-func (s *Server) restoreCell(request *http.Request) (any, error) {
+func (r *cellRouter) restoreCell(request *http.Request) (any, error) {
 	var body RestoreCellRequest
 	if err := decodeBody(request, &body); err != nil {
 		return nil, err
 	}
-	return describeMapChange(s.cells.RestoreCell(request.Context(), request.PathValue("cell"), body.PeerURL))
+	return describeMapChange(r.cells.RestoreCell(request.Context(), request.PathValue("cell"), body.PeerURL))
 }
 
-func (s *Server) newCellRemovalHandler(isForced bool) handler {
+func (r *cellRouter) newCellRemovalHandler(isForced bool) handler {
 	return func(request *http.Request) (any, error) {
-		return describeMapChange(s.cells.RemoveCell(request.Context(), request.PathValue("cell"), isForced))
+		return describeMapChange(r.cells.RemoveCell(request.Context(), request.PathValue("cell"), isForced))
 	}
 }
 

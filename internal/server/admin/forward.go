@@ -84,9 +84,9 @@ func newForwardedRequest(request *http.Request, body []byte) ForwardedRequest {
 }
 
 // forwardToCell passes a request to next if it concerns this cell, and otherwise to the cell that it concerns.
-func (s *Server) forwardToCell(next http.Handler) http.HandlerFunc {
+func (r *cellRouter) forwardToCell(next http.Handler) http.HandlerFunc {
 	return func(response http.ResponseWriter, request *http.Request) {
-		if s.cellName == "" {
+		if r.cellName == "" {
 			next.ServeHTTP(response, request)
 			return
 		}
@@ -99,7 +99,7 @@ func (s *Server) forwardToCell(next http.Handler) http.HandlerFunc {
 		// The receiver of an attempt has its own requestTimeout.
 		ctx, cancel := context.WithTimeout(request.Context(), requestTimeout)
 		defer cancel()
-		forwarded, err := retryUntilFinal(ctx, func() (*ForwardedResponse, error) { return s.attemptForwarding(ctx, request, body) })
+		forwarded, err := retryUntilFinal(ctx, func() (*ForwardedResponse, error) { return r.attemptForwarding(ctx, request, body) })
 		switch {
 		case err != nil:
 			writeError(response, err)
@@ -114,16 +114,16 @@ func (s *Server) forwardToCell(next http.Handler) http.HandlerFunc {
 }
 
 // attemptForwarding returns nil for a request that concerns this cell.
-func (s *Server) attemptForwarding(ctx context.Context, request *http.Request, body []byte) (*ForwardedResponse, error) {
-	cellName, err := s.selectCell(ctx, request)
-	if err != nil || cellName == s.cellName {
+func (r *cellRouter) attemptForwarding(ctx context.Context, request *http.Request, body []byte) (*ForwardedResponse, error) {
+	cellName, err := r.selectCell(ctx, request)
+	if err != nil || cellName == r.cellName {
 		return nil, err
 	}
 	if getHopCount(request) >= maxHopCount {
 		// This node's map or that of the sender is about to change. Another attempt may find the room here.
-		return nil, fmt.Errorf("cells disagree about %s: %q names %q", request.URL.Path, s.cellName, cellName)
+		return nil, fmt.Errorf("cells disagree about %s: %q names %q", request.URL.Path, r.cellName, cellName)
 	}
-	response, err := s.cells.Forward(request.Context(), cellName, newForwardedRequest(request, body))
+	response, err := r.cells.Forward(request.Context(), cellName, newForwardedRequest(request, body))
 	if err == nil {
 		return &response, nil
 	}
@@ -141,29 +141,29 @@ func canRepeat(request *http.Request, err error) bool {
 	return isUnsent || request.Method == http.MethodGet || request.Header.Get(idempotencyKeyHeader) != "" || request.Header.Get(preconditionHeader) == initialPrecondition
 }
 
-func (s *Server) selectCell(ctx context.Context, request *http.Request) (string, error) {
+func (r *cellRouter) selectCell(ctx context.Context, request *http.Request) (string, error) {
 	roomName, nodeName, isForwarded := request.PathValue("room"), request.PathValue("node"), getHopCount(request) > 0
 	switch {
 	case roomName != "":
-		return s.cells.FindRoomCell(ctx, roomName, isForwarded)
+		return r.cells.FindRoomCell(ctx, roomName, isForwarded)
 	case nodeName != "" && !isForwarded:
-		cellNames := s.cells.FindNodeCells(nodeName)
+		cellNames := r.cells.FindNodeCells(nodeName)
 		if len(cellNames) > 1 {
 			return "", protocol.Errorf(CodeAmbiguousNode, "cells %q each have a node named %q; use an incarnation from `rsfu node list --json` instead", cellNames, nodeName)
 		}
-		return append(cellNames, s.cellName)[0], nil
+		return append(cellNames, r.cellName)[0], nil
 	case strings.HasSuffix(request.Pattern, "/{cell}"):
 		// The first cell orders the changes of the map.
-		return append(s.cells.ListCellNames(), s.cellName)[0], nil
+		return append(r.cells.ListCellNames(), r.cellName)[0], nil
 	default:
-		return s.cellName, nil
+		return r.cellName, nil
 	}
 }
 
 // mergeCells returns the handler of a list that covers every cell. listOwn returns a Page[T] that is sorted by getKey.
-func mergeCells[T any](s *Server, listOwn handler, timeout time.Duration, getKey func(T) string) handler {
+func mergeCells[T any](r *cellRouter, listOwn handler, timeout time.Duration, getKey func(T) string) handler {
 	return func(request *http.Request) (any, error) {
-		if s.cellName == "" || getHopCount(request) > 0 || len(s.cells.ListCellNames()) == 0 {
+		if r.cellName == "" || getHopCount(request) > 0 || len(r.cells.ListCellNames()) == 0 {
 			return listOwn(request)
 		}
 		if _, err := parseLimit(request); err != nil {
@@ -171,11 +171,11 @@ func mergeCells[T any](s *Server, listOwn handler, timeout time.Duration, getKey
 		}
 		ctx, cancel := context.WithTimeout(request.Context(), timeout)
 		defer cancel()
-		cellNames := s.cells.ListCellNames()
+		cellNames := r.cells.ListCellNames()
 		pages, errs := make([]Page[T], len(cellNames)), make([]error, len(cellNames))
 		var reads sync.WaitGroup
 		for index, cellName := range cellNames {
-			reads.Go(func() { pages[index], errs[index] = readPage[T](s, cellName, listOwn, request.WithContext(ctx)) })
+			reads.Go(func() { pages[index], errs[index] = readPage[T](r, cellName, listOwn, request.WithContext(ctx)) })
 		}
 		reads.Wait()
 		if !slices.Contains(errs, nil) {
@@ -192,8 +192,8 @@ func mergeCells[T any](s *Server, listOwn handler, timeout time.Duration, getKey
 }
 
 // readPage returns an empty page with an error.
-func readPage[T any](s *Server, cellName string, listOwn handler, request *http.Request) (page Page[T], _ error) {
-	if cellName == s.cellName {
+func readPage[T any](r *cellRouter, cellName string, listOwn handler, request *http.Request) (page Page[T], _ error) {
+	if cellName == r.cellName {
 		own, err := listOwn(request)
 		if err != nil {
 			return page, err
@@ -202,7 +202,7 @@ func readPage[T any](s *Server, cellName string, listOwn handler, request *http.
 	}
 	ctx := request.Context()
 	response, err := retryUntilFinal(ctx, func() (ForwardedResponse, error) {
-		return s.cells.Forward(ctx, cellName, newForwardedRequest(request, nil))
+		return r.cells.Forward(ctx, cellName, newForwardedRequest(request, nil))
 	})
 	if err == nil && response.Status != http.StatusOK {
 		err = fmt.Errorf("cell %q returned status %d: %.200s", cellName, response.Status, response.Body)

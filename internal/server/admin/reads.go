@@ -42,7 +42,7 @@ func (s *Server) listRooms(request *http.Request) (any, error) {
 			defer s.listReads.Release(1)
 			state, err := s.readState(ctx, ownership)
 			rooms[index] = describeRoom(ownership, state)
-			rooms[index].Cell = s.cellName
+			rooms[index].Cell = s.cellRouter.cellName
 			if err != nil && classifyError(err).Code == CodeUnreadableRoom {
 				rooms[index].Unreadable = true
 				return nil
@@ -56,7 +56,7 @@ func (s *Server) listRooms(request *http.Request) (any, error) {
 func (s *Server) getRoom(request *http.Request) (any, error) {
 	ownership, state, err := s.readRoom(request)
 	described := describeRoom(ownership, state)
-	described.Cell = s.cellName
+	described.Cell = s.cellRouter.cellName
 	return described, err
 }
 
@@ -94,7 +94,7 @@ func (s *Server) listNodes(request *http.Request) (any, error) {
 	maps.DeleteFunc(nodes, func(_ string, node Node) bool { return node.Name == after })
 	page, err := selectPage(request, nodes)
 	for index := range page.Items {
-		page.Items[index].Cell = s.cellName
+		page.Items[index].Cell = s.cellRouter.cellName
 	}
 	return page, err
 }
@@ -105,7 +105,7 @@ func (s *Server) getNode(request *http.Request) (any, error) {
 		return nil, err
 	}
 	described, err := selectNode(request.PathValue("node"), records)
-	described.Cell = s.cellName
+	described.Cell = s.cellRouter.cellName
 	return described, err
 }
 

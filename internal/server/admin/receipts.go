@@ -35,6 +35,9 @@ type receipt struct {
 	condition *store.RoomUnchanged
 }
 
+// receiptLog reads and writes the receipts.
+type receiptLog struct{ store Store }
+
 var errKeyReused = protocol.Errorf(room.CodeIdempotencyKeyReused, "idempotency key was used for a different command")
 
 func (r receipt) encode(id string) store.Receipt {
@@ -60,11 +63,11 @@ func getResultReceiptID(request *http.Request) string {
 }
 
 // readReceipt returns the zero receipt if there is none, and fails if it belongs to another command or has a Refusal.
-func (s *Server) readReceipt(ctx context.Context, id, command string) (stored receipt, err error) {
+func (l receiptLog) readReceipt(ctx context.Context, id, command string) (stored receipt, err error) {
 	if id == "" {
 		return stored, nil
 	}
-	value, err := retryUntilFinal(ctx, func() (string, error) { return s.store.GetReceipt(ctx, id) })
+	value, err := retryUntilFinal(ctx, func() (string, error) { return l.store.GetReceipt(ctx, id) })
 	if err != nil || value == "" {
 		return stored, err
 	}
@@ -77,16 +80,16 @@ func (s *Server) readReceipt(ctx context.Context, id, command string) (stored re
 }
 
 // saveReceipt returns the receipt that id has afterward: proposed, or an earlier one.
-func (s *Server) saveReceipt(ctx context.Context, id string, proposed receipt) (receipt, error) {
-	if stored, err := s.readReceipt(ctx, id, proposed.Command); err != nil || stored.Command != "" {
+func (l receiptLog) saveReceipt(ctx context.Context, id string, proposed receipt) (receipt, error) {
+	if stored, err := l.readReceipt(ctx, id, proposed.Command); err != nil || stored.Command != "" {
 		return stored, err
 	}
-	if _, err := retryUntilFinal(ctx, func() (any, error) { return nil, s.store.PutReceipt(ctx, proposed.encode(id)) }); errors.Is(err, store.ErrFenced) {
+	if _, err := retryUntilFinal(ctx, func() (any, error) { return nil, l.store.PutReceipt(ctx, proposed.encode(id)) }); errors.Is(err, store.ErrFenced) {
 		return receipt{}, fmt.Errorf("room %q has changed after revision %d", proposed.condition.Room, proposed.condition.Revision)
 	} else if err != nil {
 		return receipt{}, err
 	}
-	return s.readReceipt(ctx, id, proposed.Command)
+	return l.readReceipt(ctx, id, proposed.Command)
 }
 
 // isStateRefusal reports whether err is a refusal that depends on the cluster's state.
@@ -96,11 +99,11 @@ func isStateRefusal(err error) bool {
 
 // saveRefusal returns err. If isStateRefusal(err), it first becomes the receipt id, so that a delayed request with
 // the same key does not take effect after it. If condition fails, the error asks for another attempt.
-func (s *Server) saveRefusal(ctx context.Context, id, command string, condition *store.RoomUnchanged, err error) error {
+func (l receiptLog) saveRefusal(ctx context.Context, id, command string, condition *store.RoomUnchanged, err error) error {
 	if id == "" || !isStateRefusal(err) {
 		return err
 	}
-	_, receiptErr := s.saveReceipt(ctx, id, receipt{Command: command, Refusal: classifyError(err), condition: condition})
+	_, receiptErr := l.saveReceipt(ctx, id, receipt{Command: command, Refusal: classifyError(err), condition: condition})
 	return cmp.Or(receiptErr, err)
 }
 
@@ -112,37 +115,37 @@ func requireUnclaimed(ownership store.Ownership) *store.RoomUnchanged {
 
 // saveMoveRefusal is saveRefusal for the refusal of the owner in ownership. Only that owner refuses the other requests
 // with the key until it is saved, so a claim causes another attempt.
-func (s *Server) saveMoveRefusal(request *http.Request, command Command, ownership store.Ownership, refusal error) error {
+func (l receiptLog) saveMoveRefusal(request *http.Request, command Command, ownership store.Ownership, refusal error) error {
 	condition := requireUnclaimed(ownership)
 	// The commits of a busy room would fail the condition in every attempt.
 	condition.IgnoresLog = true
-	return s.saveRefusal(request.Context(), getResultReceiptID(request), describeMove(command), condition, refusal)
+	return l.saveRefusal(request.Context(), getResultReceiptID(request), describeMove(command), condition, refusal)
 }
 
 // saveDrainRefusal is saveRefusal for the err that an attempt of a drain has derived from the records at revision.
-func (s *Server) saveDrainRefusal(request *http.Request, revision int64, err error) error {
+func (l receiptLog) saveDrainRefusal(request *http.Request, revision int64, err error) error {
 	ctx, id, command := request.Context(), getReceiptID(request), describeRequest(request)
 	if id == "" {
 		return err
 	}
-	first, receiptErr := s.saveReceipt(ctx, id, receipt{Command: command, Refusal: classifyError(err)})
+	first, receiptErr := l.saveReceipt(ctx, id, receipt{Command: command, Refusal: classifyError(err)})
 	switch {
 	case receiptErr != nil:
 		return receiptErr
 	case first.FirstRevision > revision:
 		return fmt.Errorf("another request with this key has found the node after revision %d", revision)
 	default:
-		return s.saveRefusal(ctx, getResultReceiptID(request), command, nil, err)
+		return l.saveRefusal(ctx, getResultReceiptID(request), command, nil, err)
 	}
 }
 
 // refuseModerationKey fails if the room's log has the request's key. An unreadable log must not prevent a forced deletion.
-func (s *Server) refuseModerationKey(request *http.Request) error {
+func (l receiptLog) refuseModerationKey(request *http.Request) error {
 	key := request.Header.Get(idempotencyKeyHeader)
 	if key == "" {
 		return nil
 	}
-	if log, err := s.store.ReadLog(request.Context(), request.PathValue("room")); err == nil {
+	if log, err := l.store.ReadLog(request.Context(), request.PathValue("room")); err == nil {
 		if state, _ := restoreIfReadable(log); state.HasReceipt(key) {
 			return errKeyReused
 		}
@@ -161,34 +164,34 @@ func describeMove(command Command) string {
 }
 
 // saveDrainReceipt returns the receipt of the first request with the same key. Without a key it has no FirstOwner.
-func (s *Server) saveDrainReceipt(request *http.Request, revision int64, incarnation string) (receipt, error) {
+func (l receiptLog) saveDrainReceipt(request *http.Request, revision int64, incarnation string) (receipt, error) {
 	id := getReceiptID(request)
 	if id == "" {
 		return receipt{FirstRevision: revision}, nil
 	}
-	return s.saveReceipt(request.Context(), id, receipt{Command: describeRequest(request), FirstOwner: incarnation, FirstRevision: revision})
+	return l.saveReceipt(request.Context(), id, receipt{Command: describeRequest(request), FirstOwner: incarnation, FirstRevision: revision})
 }
 
 // isMoveFinished reports whether another request with the same key has been answered. An attempt asks after it has read
 // its revision, so either it stops, or any move that follows that answer supersedes it.
-func (s *Server) isMoveFinished(request *http.Request) (bool, error) {
+func (l receiptLog) isMoveFinished(request *http.Request) (bool, error) {
 	id := getReceiptID(request)
 	if id == "" {
 		return false, nil
 	}
-	result, err := s.store.GetReceipt(request.Context(), id+resultReceiptSuffix)
+	result, err := l.store.GetReceipt(request.Context(), id+resultReceiptSuffix)
 	return result != "", err
 }
 
 // moveRoomOnce is executeMove for a request with the receipt id.
 func (s *Server) moveRoomOnce(request *http.Request, id string, command Command) (*Room, error) {
 	ctx, description := request.Context(), describeMove(command)
-	finished, err := s.readReceipt(ctx, id+resultReceiptSuffix, description)
+	finished, err := s.receipts.readReceipt(ctx, id+resultReceiptSuffix, description)
 	if err != nil || finished.Result != nil {
 		return finished.Result, err
 	}
 	ownership, err := s.readOwnership(ctx, command.Room)
-	if err = cmp.Or(err, s.refuseModerationKey(request)); err != nil {
+	if err = cmp.Or(err, s.receipts.refuseModerationKey(request)); err != nil {
 		return nil, err
 	}
 	// Only the first request can be refused as ambiguous, because a later one may follow a move that has been sent.
@@ -198,7 +201,7 @@ func (s *Server) moveRoomOnce(request *http.Request, id string, command Command)
 	} else if err != nil {
 		return nil, err
 	}
-	started, err := s.saveReceipt(ctx, id, first)
+	started, err := s.receipts.saveReceipt(ctx, id, first)
 	if err != nil {
 		return nil, err
 	}
@@ -209,6 +212,6 @@ func (s *Server) moveRoomOnce(request *http.Request, id string, command Command)
 	} else if err != nil {
 		return nil, err
 	}
-	finished, err = s.saveReceipt(ctx, id+resultReceiptSuffix, result)
+	finished, err = s.receipts.saveReceipt(ctx, id+resultReceiptSuffix, result)
 	return finished.Result, err
 }

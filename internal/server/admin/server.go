@@ -56,10 +56,9 @@ type Server struct {
 	mux      *http.ServeMux
 	records  *sharedRead
 	// listReads limits the logs that all pages of rooms read at a time.
-	listReads *semaphore.Weighted
-	cells     Cells
-	// cellName is empty in a node that belongs to no cell.
-	cellName string
+	listReads  *semaphore.Weighted
+	receipts   receiptLog
+	cellRouter cellRouter
 }
 
 // handler returns the body of a 200 response, or an error for writeError.
@@ -77,10 +76,10 @@ func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomNam
 	if err != nil {
 		return nil, err
 	}
-	s := &Server{store: roomStore, peers: peers, openRoom: openRoom, mux: http.NewServeMux()}
+	s := &Server{store: roomStore, peers: peers, openRoom: openRoom, receipts: receiptLog{roomStore}, mux: http.NewServeMux()}
 	s.records, s.listReads = newSharedRead(), semaphore.NewWeighted(maxConcurrentReads)
 	for pattern, handle := range s.listRoutes() {
-		s.mux.Handle(pattern, bearer.RequireToken(tokens, s.forwardToCell(s.applyPrecondition(handle))))
+		s.mux.Handle(pattern, bearer.RequireToken(tokens, s.cellRouter.forwardToCell(s.applyPrecondition(handle))))
 	}
 	s.mux.HandleFunc("GET /v1/openapi.yaml", func(response http.ResponseWriter, _ *http.Request) {
 		response.Header().Set("Content-Type", "application/yaml")
@@ -91,7 +90,7 @@ func NewServer(key auth.Key, roomStore Store, peers Peers, openRoom func(roomNam
 
 func (s *Server) listRoutes() map[string]handler {
 	return map[string]handler{
-		"GET /v1/rooms":                                       mergeCells(s, s.listRooms, listTimeout, func(r Room) string { return r.Name }),
+		"GET /v1/rooms":                                       mergeCells(&s.cellRouter, s.listRooms, listTimeout, func(r Room) string { return r.Name }),
 		"GET /v1/rooms/{room}":                                s.getRoom,
 		"POST /v1/rooms/{room}/close":                         s.newModerationHandler(room.ModerationClose),
 		"POST /v1/rooms/{room}/force-delete":                  s.forceDeleteRoom,
@@ -114,20 +113,20 @@ func (s *Server) listRoutes() map[string]handler {
 		"PATCH /v1/rooms/{room}/groups":                       s.newGroupsHandler(room.ModerationUpdateGroups),
 		"PUT /v1/rooms/{room}/recording":                      s.newRecordingHandler(room.ModerationStartRecording),
 		"DELETE /v1/rooms/{room}/recording":                   s.newRecordingHandler(room.ModerationStopRecording),
-		"GET /v1/pending-recordings":                          mergeCells(s, s.listPendingRecordings, recordingListTimeout, func(p PendingRecording) string { return p.Room }),
-		"GET /v1/nodes":                                       mergeCells(s, s.listNodes, listTimeout, func(n Node) string { return getNodeKey(n.Node) }),
+		"GET /v1/pending-recordings":                          mergeCells(&s.cellRouter, s.listPendingRecordings, recordingListTimeout, func(p PendingRecording) string { return p.Room }),
+		"GET /v1/nodes":                                       mergeCells(&s.cellRouter, s.listNodes, listTimeout, func(n Node) string { return getNodeKey(n.Node) }),
 		"GET /v1/nodes/{node}":                                s.getNode,
 		"DELETE /v1/nodes/{node}":                             s.removeNode,
 		"PUT /v1/nodes/{node}/drain":                          s.newDrainHandler(true),
 		"DELETE /v1/nodes/{node}/drain":                       s.newDrainHandler(false),
 		"GET /v1/upgrade":                                     s.getUpgrade,
 		"POST /v1/upgrade/finalize":                           s.finalizeUpgrade,
-		"GET /v1/cells":                                       s.listCells,
-		"PUT /v1/cells/{cell}":                                s.setCell,
-		"DELETE /v1/cells/{cell}":                             s.newCellRemovalHandler(false),
-		"POST /v1/cells/{cell}/init":                          s.initializeCell,
-		"POST /v1/cells/{cell}/force-remove":                  s.newCellRemovalHandler(true),
-		"POST /v1/cells/{cell}/restore":                       s.restoreCell,
+		"GET /v1/cells":                                       s.cellRouter.listCells,
+		"PUT /v1/cells/{cell}":                                s.cellRouter.setCell,
+		"DELETE /v1/cells/{cell}":                             s.cellRouter.newCellRemovalHandler(false),
+		"POST /v1/cells/{cell}/init":                          s.cellRouter.initializeCell,
+		"POST /v1/cells/{cell}/force-remove":                  s.cellRouter.newCellRemovalHandler(true),
+		"POST /v1/cells/{cell}/restore":                       s.cellRouter.restoreCell,
 	}
 }
 

@@ -22,7 +22,7 @@ type DeletedRoom struct {
 // forceDeleteRoom writes to the store directly, because no node may be able to run the room.
 func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 	ctx, deleted, id, deletion := request.Context(), DeletedRoom{Name: request.PathValue("room")}, getReceiptID(request), receipt{Command: "force-delete"}
-	if err := s.refuseModerationKey(request); err != nil {
+	if err := s.receipts.refuseModerationKey(request); err != nil {
 		return nil, err
 	}
 	// The server and the store repeat a deletion whose reply is lost, so it has a receipt without a key too.
@@ -34,7 +34,7 @@ func (s *Server) forceDeleteRoom(request *http.Request) (any, error) {
 		err = fmt.Errorf("changes of room %q refused %d attempts to delete it, and the last attempt timed out: %w", deleted.Name, attempts.refusalCount, err)
 	}
 	if err == nil && id != "" {
-		_, err = s.saveReceipt(ctx, id, deletion)
+		_, err = s.receipts.saveReceipt(ctx, id, deletion)
 	}
 	return deleted, err
 }

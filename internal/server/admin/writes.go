@@ -84,7 +84,7 @@ func (s *Server) attemptModeration(request *http.Request, command Command) (resu
 	ownership, err := s.readOwnership(ctx, command.Room)
 	if err == nil {
 		// This follows the read of the revision, as in isMoveFinished.
-		_, err = s.readReceipt(ctx, getReceiptID(request), describeRequest(request))
+		_, err = s.receipts.readReceipt(ctx, getReceiptID(request), describeRequest(request))
 	}
 	if err != nil {
 		return result, err
@@ -94,7 +94,7 @@ func (s *Server) attemptModeration(request *http.Request, command Command) (resu
 	}
 	if !command.Moderation.Action.OpensRoom() {
 		if _, err := s.readState(ctx, ownership); err != nil {
-			return result, s.saveRefusal(ctx, getReceiptID(request), describeRequest(request), requireUnclaimed(ownership), err)
+			return result, s.receipts.saveRefusal(ctx, getReceiptID(request), describeRequest(request), requireUnclaimed(ownership), err)
 		}
 	} else if err := protocol.ValidatePathName("room", command.Room); err != nil {
 		return result, protocol.Errorf(CodeInvalidRequest, "%v", err)
@@ -147,7 +147,7 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 		ownership, err := s.readOwnership(ctx, command.Room)
 		if err == nil && ownership.Epoch == 0 {
 			err = protocol.Errorf(CodeNotFound, "no node runs room %q", command.Room)
-			return room.ModerationResult{}, s.saveRefusal(ctx, getResultReceiptID(request), describeMove(command), requireUnclaimed(ownership), err)
+			return room.ModerationResult{}, s.receipts.saveRefusal(ctx, getResultReceiptID(request), describeMove(command), requireUnclaimed(ownership), err)
 		}
 		firstOwner, firstEpoch = cmp.Or(firstOwner, ownership.Owner.Incarnation), cmp.Or(firstEpoch, ownership.Epoch)
 		isAtTarget := ownership.Owner.Name == command.Move.Node || command.Move.Node != "" && ownership.Owner.Incarnation == command.Move.Node ||
@@ -156,12 +156,12 @@ func (s *Server) executeMove(request *http.Request, command Command, firstOwner 
 		if err != nil || isAtTarget && (ownership.Epoch != firstEpoch || command.Move.Node == "") {
 			return room.ModerationResult{}, err
 		}
-		if isFinished, err := s.isMoveFinished(request); isFinished || err != nil {
+		if isFinished, err := s.receipts.isMoveFinished(request); isFinished || err != nil {
 			return room.ModerationResult{}, err
 		}
 		result, err := s.sendToOwner(ctx, ownership, command)
 		if isStateRefusal(err) {
-			err = s.saveMoveRefusal(request, command, ownership, err)
+			err = s.receipts.saveMoveRefusal(request, command, ownership, err)
 		}
 		return result, err
 	})
@@ -193,20 +193,20 @@ func (s *Server) newDrainHandler(draining bool) handler {
 		return retryUntilFinal(ctx, func() (Node, error) {
 			records, err := s.readRecords(ctx)
 			if err == nil {
-				_, err = s.readReceipt(ctx, getResultReceiptID(request), describeRequest(request))
+				_, err = s.receipts.readReceipt(ctx, getResultReceiptID(request), describeRequest(request))
 			}
 			if err != nil {
 				return Node{}, err
 			}
 			node, err := selectNode(request.PathValue("node"), records)
 			if err != nil {
-				return node, s.saveDrainRefusal(request, records.Revision, err)
+				return node, s.receipts.saveDrainRefusal(request, records.Revision, err)
 			}
 			if node.Draining == draining && node.Incarnation == acknowledgedIncarnation {
 				return node, nil
 			}
 			if first.FirstRevision == 0 {
-				if first, err = s.saveDrainReceipt(request, records.Revision, node.Incarnation); err != nil {
+				if first, err = s.receipts.saveDrainReceipt(request, records.Revision, node.Incarnation); err != nil {
 					return node, err
 				}
 			}

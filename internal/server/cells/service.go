@@ -22,7 +22,7 @@ const refreshInterval = time.Second
 
 // Store is implemented by etcdstore.Store.
 type Store interface {
-	cell.Store
+	ID() string
 	IsFinalized() bool
 	GetStartTime() time.Time
 	GetLossTime() time.Time
@@ -35,6 +35,8 @@ type Config struct {
 	Self   store.Node
 	Region string
 	Store  Store
+	// CellStore has the records of the cell in Store.
+	CellStore cell.Store
 	// CallPeer sends input to the Service at peerURL, and decodes its answer into output.
 	CallPeer func(ctx context.Context, timeout time.Duration, peerURL string, input, output any) error
 	Logger   *slog.Logger
@@ -79,7 +81,7 @@ func New(ctx context.Context, config Config) (*Service, error) {
 		config: config, refreshWakeup: make(chan struct{}, 1), exchangeWakeup: make(chan struct{}, 1),
 		nodes: map[string]node{}, contacts: map[string]*contact{},
 	}
-	s.coordinator = cell.Coordinator{Name: config.Name, Store: config.Store, CallCell: s.callCell, RecordMap: s.recordLossTime}
+	s.coordinator = cell.Coordinator{Name: config.Name, Store: config.CellStore, CallCell: s.callCell, RecordMap: s.recordLossTime}
 	state, err := s.coordinator.ReadState(ctx)
 	// The nodes of the first cell get their setting one after another. Without a store, the node starts as any other does.
 	if errors.Is(err, cell.ErrMismatch) && (config.Name != "" || state.GetMap().GetVersion() > 1) {

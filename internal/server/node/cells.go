@@ -16,7 +16,8 @@ import (
 // joinCell sets n.cells, and in a node with a cell adapts n.store and signalingConfig.
 func (n *node) joinCell(ctx context.Context, roomStore *etcdstore.Store, signalingConfig *signaling.Config) (err error) {
 	n.cells, err = cells.New(ctx, cells.Config{
-		Name: n.config.Cell, Self: n.self, Region: n.config.Region, Store: roomStore, CallPeer: n.peers.CallCell, Logger: n.logger,
+		Name: n.config.Cell, Self: n.self, Region: n.config.Region, Store: roomStore, CellStore: roomStore.GetCellStore(),
+		CallPeer: n.peers.CallCell, Logger: n.logger,
 	})
 	if err != nil || n.config.Cell == "" {
 		return err

@@ -15,7 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store/etcdstore/recordpb"
 )
 
-// The methods in this file implement cell.Store. Both kinds of record are stored as a batch without an index.
+// The cell's record and the foreign records are stored as a batch without an index.
 const (
 	cellKey       = "rsfu/cell"
 	foreignPrefix = "rsfu/foreign-rooms/"
@@ -26,6 +26,17 @@ const (
 	// maxDeletedRoomCount keeps a transaction of listRoomDeletions below etcd's limit of 128 operations.
 	maxDeletedRoomCount = 20
 )
+
+// CellStore has the records of a cell. It implements cell.Store.
+type CellStore struct{ store *Store }
+
+// GetCellStore returns the store's one CellStore.
+func (s *Store) GetCellStore() CellStore {
+	return CellStore{s}
+}
+
+// ID implements cell.Store.
+func (c CellStore) ID() string { return c.store.ID() }
 
 // requireCreation returns the conditions of a claim of a room without an owner record.
 func requireCreation(room string, guard *store.CreationGuard) []clientv3.Cmp {
@@ -48,17 +59,17 @@ func decodeCellRecord(result outcome) (store.CellRecord, error) {
 }
 
 // ReadCell implements cell.Store.
-func (s *Store) ReadCell(ctx context.Context) (store.CellRecord, error) {
-	return executeAndDecode(ctx, s, requestTimeout, decodeCellRecord, clientv3.OpGet(cellKey))
+func (c CellStore) ReadCell(ctx context.Context) (store.CellRecord, error) {
+	return executeAndDecode(ctx, c.store, requestTimeout, decodeCellRecord, clientv3.OpGet(cellKey))
 }
 
 // WriteCell implements cell.Store.
-func (s *Store) WriteCell(ctx context.Context, record store.CellRecord) error {
+func (c CellStore) WriteCell(ctx context.Context, record store.CellRecord) error {
 	value, err := encodeRecord(cellKey, &recordpb.Batch{Format: finalizedFormat, Data: record.Data})
 	if err != nil {
 		return err
 	}
-	result, err := s.execute(ctx, transaction{
+	result, err := c.store.execute(ctx, transaction{
 		conditions: []clientv3.Cmp{requireRevision(cellKey, "=", record.Revision)},
 		onSuccess:  []clientv3.Op{clientv3.OpPut(cellKey, value)},
 		onFailure:  []clientv3.Op{clientv3.OpGet(cellKey)},
@@ -80,8 +91,8 @@ func isPresent(result outcome, firstIndex int) bool {
 }
 
 // ReadRoomLocation implements cell.Store.
-func (s *Store) ReadRoomLocation(ctx context.Context, room string) (store.RoomLocation, error) {
-	return executeAndDecode(ctx, s, requestTimeout, func(result outcome) (location store.RoomLocation, err error) {
+func (c CellStore) ReadRoomLocation(ctx context.Context, room string) (store.RoomLocation, error) {
+	return executeAndDecode(ctx, c.store, requestTimeout, func(result outcome) (location store.RoomLocation, err error) {
 		var foreign recordpb.Batch
 		if location.Cell, err = decodeCellRecord(result); err == nil {
 			err = decodeOptionalRecord(result, 1, &foreign)
@@ -92,12 +103,12 @@ func (s *Store) ReadRoomLocation(ctx context.Context, room string) (store.RoomLo
 }
 
 // FindRooms implements cell.Store.
-func (s *Store) FindRooms(ctx context.Context, rooms []string) (found []string, _ error) {
+func (c CellStore) FindRooms(ctx context.Context, rooms []string) (found []string, _ error) {
 	var reads []clientv3.Op
 	for _, room := range rooms {
 		reads = append(reads, listPresenceReads(room)...)
 	}
-	result, err := s.executeOperations(ctx, requestTimeout, reads...)
+	result, err := c.store.executeOperations(ctx, requestTimeout, reads...)
 	if err != nil {
 		return nil, err
 	}
@@ -110,11 +121,11 @@ func (s *Store) FindRooms(ctx context.Context, rooms []string) (found []string, 
 }
 
 // ListStoredRooms implements cell.Store. It reads the logs after the owner records, because a room without an owner keeps its log until it ends.
-func (s *Store) ListStoredRooms(ctx context.Context) ([]string, error) {
-	rooms, err := s.ListRooms(ctx)
+func (c CellStore) ListStoredRooms(ctx context.Context) ([]string, error) {
+	rooms, err := c.store.ListRooms(ctx)
 	for startKey := logPrefix; err == nil && startKey != ""; {
 		var page []string
-		page, startKey, err = s.listLogs(ctx, startKey)
+		page, startKey, err = c.listLogs(ctx, startKey)
 		rooms = append(rooms, page...)
 	}
 	slices.Sort(rooms)
@@ -122,8 +133,8 @@ func (s *Store) ListStoredRooms(ctx context.Context) ([]string, error) {
 }
 
 // listLogs returns an empty nextKey with the last page.
-func (s *Store) listLogs(ctx context.Context, startKey string) (rooms []string, nextKey string, _ error) {
-	result, err := s.executeOperations(ctx, bulkTimeout,
+func (c CellStore) listLogs(ctx context.Context, startKey string) (rooms []string, nextKey string, _ error) {
+	result, err := c.store.executeOperations(ctx, bulkTimeout,
 		clientv3.OpGet(startKey, clientv3.WithRange(clientv3.GetPrefixRangeEnd(logPrefix)), clientv3.WithKeysOnly(), clientv3.WithLimit(keyPageSize)))
 	if err != nil {
 		return nil, "", err
@@ -143,14 +154,14 @@ func (s *Store) listLogs(ctx context.Context, startKey string) (rooms []string, 
 }
 
 // CountBacklogEntries implements cell.Store.
-func (s *Store) CountBacklogEntries(ctx context.Context) (int, error) {
-	_, count, err := s.GetBacklog().ListKeys(ctx, "", "\xff", 1)
+func (c CellStore) CountBacklogEntries(ctx context.Context) (int, error) {
+	_, count, err := c.store.GetBacklog().ListKeys(ctx, "", "\xff", 1)
 	return count, err
 }
 
 // ListForeignRooms implements cell.Store.
-func (s *Store) ListForeignRooms(ctx context.Context, afterRoom string) (map[string]string, error) {
-	return executeAndDecode(ctx, s, requestTimeout, func(result outcome) (map[string]string, error) {
+func (c CellStore) ListForeignRooms(ctx context.Context, afterRoom string) (map[string]string, error) {
+	return executeAndDecode(ctx, c.store, requestTimeout, func(result outcome) (map[string]string, error) {
 		cellsByRoom := map[string]string{}
 		for _, entry := range result.getEntries(0) {
 			var record recordpb.Batch
@@ -164,16 +175,16 @@ func (s *Store) ListForeignRooms(ctx context.Context, afterRoom string) (map[str
 }
 
 // WriteForeignRooms implements cell.Store.
-func (s *Store) WriteForeignRooms(ctx context.Context, cellRevision int64, cellsByRoom map[string]string) error {
+func (c CellStore) WriteForeignRooms(ctx context.Context, cellRevision int64, cellsByRoom map[string]string) error {
 	writes, ctx := errgroup.WithContext(ctx)
 	writes.SetLimit(maxForeignWriteCount)
 	for rooms := range slices.Chunk(slices.Sorted(maps.Keys(cellsByRoom)), store.MaxRoomBatchSize) {
-		writes.Go(func() error { return s.writeForeignBatch(ctx, cellRevision, rooms, cellsByRoom) })
+		writes.Go(func() error { return c.writeForeignBatch(ctx, cellRevision, rooms, cellsByRoom) })
 	}
 	return writes.Wait()
 }
 
-func (s *Store) writeForeignBatch(ctx context.Context, cellRevision int64, rooms []string, cellsByRoom map[string]string) error {
+func (c CellStore) writeForeignBatch(ctx context.Context, cellRevision int64, rooms []string, cellsByRoom map[string]string) error {
 	if err := ctx.Err(); err != nil {
 		return err
 	}
@@ -190,17 +201,17 @@ func (s *Store) writeForeignBatch(ctx context.Context, cellRevision int64, rooms
 		}
 		write.onSuccess = append(write.onSuccess, operation)
 	}
-	return s.executeOrFence(ctx, write)
+	return c.executeOrFence(ctx, write)
 }
 
 // DeleteRooms implements cell.Store.
-func (s *Store) DeleteRooms(ctx context.Context, cellRevision int64, rooms []string) error {
+func (c CellStore) DeleteRooms(ctx context.Context, cellRevision int64, rooms []string) error {
 	for batch := range slices.Chunk(rooms, maxDeletedRoomCount) {
 		write := transaction{conditions: []clientv3.Cmp{requireRevision(cellKey, "=", cellRevision)}, timeout: bulkTimeout}
 		for _, room := range batch {
 			write.onSuccess = append(write.onSuccess, listRoomDeletions(newRoomKeys(room))...)
 		}
-		if err := s.executeOrFence(ctx, write); err != nil {
+		if err := c.executeOrFence(ctx, write); err != nil {
 			return err
 		}
 	}
@@ -208,8 +219,8 @@ func (s *Store) DeleteRooms(ctx context.Context, cellRevision int64, rooms []str
 }
 
 // executeOrFence returns store.ErrFenced if a condition of write fails.
-func (s *Store) executeOrFence(ctx context.Context, write transaction) error {
-	result, err := s.execute(ctx, write)
+func (c CellStore) executeOrFence(ctx context.Context, write transaction) error {
+	result, err := c.store.execute(ctx, write)
 	if err == nil && !result.succeeded {
 		return store.ErrFenced
 	}

@@ -105,7 +105,7 @@ func Open(ctx context.Context, config Config) (*Store, error) {
 		return nil, fmt.Errorf("open the store at %v: %w", config.Endpoints, err)
 	}
 	if config.PrefersNearestMember {
-		go s.preferNearestMember(groupContext)
+		go distanceMonitor{s}.preferNearestMember(groupContext)
 	}
 	return s, nil
 }

@@ -79,7 +79,7 @@ func (s *Store) deleteExpiredLogs(ctx context.Context, previousRevision int64) e
 	if err != nil || !s.IsFinalized() {
 		return err
 	}
-	return s.addChecksums(ctx, compactionInterval/3)
+	return checksumMigration{s}.addChecksums(ctx, compactionInterval/3)
 }
 
 // formatPrefix returns prefixes that sort in the order of expiresAt.

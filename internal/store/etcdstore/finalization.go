@@ -48,7 +48,7 @@ func (s *Store) FinalizeUpgrade(ctx context.Context) (store.Upgrade, error) {
 		records, err := s.readUpgradeRecords(ctx)
 		if err == nil && records.Finalized {
 			// RunCompaction continues this in a large store, and reports its errors.
-			_ = s.addChecksums(ctx, time.Second)
+			_ = checksumMigration{s}.addChecksums(ctx, time.Second)
 		}
 		if err != nil || records.Finalized || len(records.OldNodes) > 0 {
 			return records.Upgrade, err

@@ -20,33 +20,36 @@ const (
 	watchMoveInterval = 30 * time.Second
 )
 
+// distanceMonitor sets Store.distances.
+type distanceMonitor struct{ store *Store }
+
 // preferNearestMember moves the requests to the nearest member that has a quorum, until ctx ends.
-func (s *Store) preferNearestMember(ctx context.Context) {
+func (m distanceMonitor) preferNearestMember(ctx context.Context) {
 	for isRunning := true; isRunning; isRunning = sleep.For(ctx, distanceCheckInterval) {
-		roundTrips := s.measureRoundTrips(ctx)
+		roundTrips := m.measureRoundTrips(ctx)
 		nearest := slices.Index(roundTrips, slices.Min(roundTrips))
-		if !s.hasQuorum(ctx, nearest) {
-			s.distances.Store(nil)
+		if !m.hasQuorum(ctx, nearest) {
+			m.store.distances.Store(nil)
 			continue
 		}
 		distances := memberDistances(roundTrips)
-		s.distances.Store(&distances)
-		if preferred, _ := s.pool.hedger.getPreferredMember(); distances.findNearer(preferred) != preferred {
-			s.pool.hedger.setPreferredMember(time.Now(), nearest)
+		m.store.distances.Store(&distances)
+		if preferred, _ := m.store.pool.hedger.getPreferredMember(); distances.findNearer(preferred) != preferred {
+			m.store.pool.hedger.setPreferredMember(time.Now(), nearest)
 		}
 	}
 }
 
 // measureRoundTrips sends each member an empty transaction, which it answers without the leader.
-func (s *Store) measureRoundTrips(ctx context.Context) []time.Duration {
+func (m distanceMonitor) measureRoundTrips(ctx context.Context) []time.Duration {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout/2)
 	defer cancel()
-	roundTrips := make([]time.Duration, len(s.pool.connections))
+	roundTrips := make([]time.Duration, len(m.store.pool.connections))
 	var requests sync.WaitGroup
 	for memberIndex := range roundTrips {
 		requests.Go(func() {
 			sentAt := time.Now()
-			_, err := s.pool.newKVClient(memberIndex).Txn(ctx).Commit()
+			_, err := m.store.pool.newKVClient(memberIndex).Txn(ctx).Commit()
 			if roundTrips[memberIndex] = time.Since(sentAt); err != nil {
 				roundTrips[memberIndex] = math.MaxInt64
 			}
@@ -56,12 +59,12 @@ func (s *Store) measureRoundTrips(ctx context.Context) []time.Duration {
 	return roundTrips
 }
 
-func (s *Store) hasQuorum(ctx context.Context, memberIndex int) bool {
+func (m distanceMonitor) hasQuorum(ctx context.Context, memberIndex int) bool {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout/2)
 	defer cancel()
-	known, err := s.getKnownRevision()
+	known, err := m.store.getKnownRevision()
 	if err == nil {
-		_, err = s.sendGuarded(ctx, memberIndex, known.revision, newRevisionRead())
+		_, err = m.store.sendGuarded(ctx, memberIndex, known.revision, newRevisionRead())
 	}
 	return err == nil
 }

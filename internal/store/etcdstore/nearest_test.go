@@ -25,7 +25,7 @@ func TestRequestsAndTheWatchMoveToTheNearestMember(t *testing.T) {
 
 	ctx, cancel := context.WithTimeout(t.Context(), storetest.Timeout)
 	defer cancel()
-	go s.preferNearestMember(ctx)
+	go distanceMonitor{s}.preferNearestMember(ctx)
 	require.Eventually(t, func() bool {
 		preferred, _ := s.pool.hedger.getPreferredMember()
 		return preferred == 1

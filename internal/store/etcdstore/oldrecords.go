@@ -27,9 +27,12 @@ const (
 	maxOldLogRetention = auth.MaxTokenLifetime + auth.MaxClockSkew
 )
 
+// checksumMigration rewrites those logs.
+type checksumMigration struct{ store *Store }
+
 // addChecksums continues the rewrite for about duration.
-func (s *Store) addChecksums(ctx context.Context, duration time.Duration) error {
-	read, err := s.executeOperations(ctx, requestTimeout, clientv3.OpGet(checksumCursorKey))
+func (m checksumMigration) addChecksums(ctx context.Context, duration time.Duration) error {
+	read, err := m.store.executeOperations(ctx, requestTimeout, clientv3.OpGet(checksumCursorKey))
 	if err != nil || read.hasValue(checksumsAddedValue) {
 		return err
 	}
@@ -38,16 +41,16 @@ func (s *Store) addChecksums(ctx context.Context, duration time.Duration) error 
 		cursor = logPrefix
 	}
 	for deadline := time.Now().Add(duration); cursor != checksumsAddedValue && time.Now().Before(deadline); {
-		if cursor, err = s.addChecksumsToPage(ctx, cursor); err != nil {
+		if cursor, err = m.addChecksumsToPage(ctx, cursor); err != nil {
 			return err
 		}
 	}
-	_, err = s.executeOperations(ctx, requestTimeout, clientv3.OpPut(checksumCursorKey, cursor))
+	_, err = m.store.executeOperations(ctx, requestTimeout, clientv3.OpPut(checksumCursorKey, cursor))
 	return err
 }
 
-func (s *Store) addChecksumsToPage(ctx context.Context, cursor string) (nextCursor string, err error) {
-	page, err := s.executeOperations(ctx, bulkTimeout,
+func (m checksumMigration) addChecksumsToPage(ctx context.Context, cursor string) (nextCursor string, err error) {
+	page, err := m.store.executeOperations(ctx, bulkTimeout,
 		clientv3.OpGet(cursor, clientv3.WithRange(clientv3.GetPrefixRangeEnd(logPrefix)), clientv3.WithLimit(checksumPageSize)))
 	if err != nil {
 		return "", err
@@ -55,7 +58,7 @@ func (s *Store) addChecksumsToPage(ctx context.Context, cursor string) (nextCurs
 	entries := page.getEntries(0)
 	for _, entry := range entries {
 		if lacksChecksum(entry) {
-			if err := s.addChecksum(ctx, string(entry.Key)); err != nil {
+			if err := m.addChecksum(ctx, string(entry.Key)); err != nil {
 				return "", fmt.Errorf("add a checksum to key %q: %w", entry.Key, err)
 			}
 		}
@@ -67,8 +70,8 @@ func (s *Store) addChecksumsToPage(ctx context.Context, cursor string) (nextCurs
 }
 
 // addChecksum takes the value on which a majority of the members agree, so that no member's damage gets a valid checksum.
-func (s *Store) addChecksum(ctx context.Context, key string) error {
-	entry, err := s.readMajorityEntry(ctx, key)
+func (m checksumMigration) addChecksum(ctx context.Context, key string) error {
+	entry, err := m.readMajorityEntry(ctx, key)
 	if err != nil || !lacksChecksum(entry) {
 		return err
 	}
@@ -82,7 +85,7 @@ func (s *Store) addChecksum(ctx context.Context, key string) error {
 		conditions: []clientv3.Cmp{requireMissing(newRoomKeys(room).owner)},
 		onSuccess:  []clientv3.Op{buildMarkerPut(logExpiries.formatPrefix(time.Now().Add(maxOldLogRetention)) + room)},
 	}
-	_, err = s.execute(ctx, transaction{
+	_, err = m.store.execute(ctx, transaction{
 		conditions: []clientv3.Cmp{requireRevision(key, "=", entry.ModRevision)},
 		onSuccess:  []clientv3.Op{clientv3.OpPut(key, string(checksum.EncodeField(entry.Key, entry.Value))+string(entry.Value)), renewExpiry.toOperation()},
 	})
@@ -90,21 +93,21 @@ func (s *Store) addChecksum(ctx context.Context, key string) error {
 }
 
 // readMajorityEntry returns an entry without a value for a missing key.
-func (s *Store) readMajorityEntry(ctx context.Context, key string) (*mvccpb.KeyValue, error) {
+func (m checksumMigration) readMajorityEntry(ctx context.Context, key string) (*mvccpb.KeyValue, error) {
 	type version struct {
 		value    string
 		revision int64
 	}
 	voteCounts, failures := map[version]int{}, errors.New("no majority of the members has one value")
-	for memberIndex := range s.pool.connections {
+	for memberIndex := range m.store.pool.connections {
 		memberContext, cancel := context.WithTimeout(ctx, requestTimeout)
-		read, err := s.executeOnMember(memberContext, memberIndex, 0, clientv3.OpGet(key))
+		read, err := m.store.executeOnMember(memberContext, memberIndex, 0, clientv3.OpGet(key))
 		if cancel(); err != nil {
 			failures = errors.Join(failures, err)
 			continue
 		}
 		vote := version{read.getValue(0), read.getModRevision(0)}
-		if voteCounts[vote]++; isMajority(voteCounts[vote], len(s.pool.connections)) {
+		if voteCounts[vote]++; isMajority(voteCounts[vote], len(m.store.pool.connections)) {
 			return &mvccpb.KeyValue{Key: []byte(key), Value: []byte(vote.value), ModRevision: vote.revision}, nil
 		}
 	}

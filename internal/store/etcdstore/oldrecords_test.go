@@ -47,7 +47,7 @@ func TestFinalizationAddsChecksumsAndKeepsExpiries(t *testing.T) {
 	require.NoError(t, err)
 	oldCount, _ := countOldRecords(t, s)
 	require.Less(t, oldCount, roomCount)
-	require.NoError(t, s.addChecksums(t.Context(), time.Minute))
+	require.NoError(t, checksumMigration{s}.addChecksums(t.Context(), time.Minute))
 	oldCount, _ = countOldRecords(t, s)
 	require.Zero(t, oldCount)
 	log, err := s.ReadLog(t.Context(), "élève/0")
@@ -81,7 +81,7 @@ func TestDamageOfOneMemberGetsNoChecksum(t *testing.T) {
 		return err
 	})
 
-	require.NoError(t, s.addChecksums(t.Context(), time.Minute))
+	require.NoError(t, checksumMigration{s}.addChecksums(t.Context(), time.Minute))
 	log, err := damagedView.ReadLog(t.Context(), "algebra")
 	require.NoError(t, err)
 	require.Equal(t, "banned-student", string(log.Batches[0].Data))
