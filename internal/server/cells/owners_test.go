@@ -16,7 +16,7 @@ import (
 
 // countingStore is the store of the cell "other", which is the home of every room. It has no room.
 type countingStore struct {
-	Store
+	cell.Store
 	revision  int64
 	readCount int
 }
@@ -24,6 +24,7 @@ type countingStore struct {
 func (*countingStore) ID() string              { return "2" }
 func (*countingStore) IsFinalized() bool       { return true }
 func (*countingStore) GetStartTime() time.Time { return time.Time{} }
+func (*countingStore) GetLossTime() time.Time  { return time.Time{} }
 
 func (s *countingStore) ReadCell(context.Context) (store.CellRecord, error) {
 	s.readCount++
@@ -51,7 +52,7 @@ func (s claimStore) Claim(_ context.Context, claim store.Claim) (store.ClaimResu
 
 func newHomeService(t *testing.T) (*Service, *countingStore) {
 	cellStore := &countingStore{revision: 1}
-	s, err := New(t.Context(), Config{Name: "other", Store: cellStore})
+	s, err := New(t.Context(), Config{Name: "other", Store: cellStore, CellStore: cellStore})
 	require.NoError(t, err)
 	cellStore.readCount = 0
 	return s, cellStore
