@@ -3,16 +3,20 @@ package main
 import (
 	"context"
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"golang.org/x/sync/errgroup"
 )
 
-// retentionSampleCount is the number of lines that measureRetention prints.
-const retentionSampleCount = 20
+const (
+	// retentionSampleCount is the number of lines that measureRetention prints.
+	retentionSampleCount = 20
+	// maxRunningLessonCount keeps a machine that was busy for a moment from falling ever further behind.
+	maxRunningLessonCount = 16
+)
 
 // measureRetention starts lessons in new rooms at the pace that gives DurableRate messages a second, and prints the store's
 // size as their histories expire. A lesson has the messages of a typical one, but sends them in a few seconds.
@@ -22,9 +26,11 @@ func (b *benchmark) measureRetention(ctx context.Context) error {
 		return err
 	}
 	defer inspector.Close()
-	var lessons sync.WaitGroup
-	defer lessons.Wait()
+	var lessons errgroup.Group
+	lessons.SetLimit(maxRunningLessonCount)
+	defer lessons.Wait() //nolint:errcheck // A lesson counts its failure, and returns nil.
 	var completedCount, failedCount atomic.Int64
+	skippedCount := 0
 	lessonTicker := time.NewTicker(lessonMessageCount * time.Second / time.Duration(b.DurableRate))
 	defer lessonTicker.Stop()
 	sampleTicker := time.NewTicker(b.Duration / retentionSampleCount)
@@ -34,17 +40,21 @@ func (b *benchmark) measureRetention(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-lessonTicker.C:
-			lessons.Go(func() {
-				if err := b.runLesson(ctx); err != nil {
+			isStarted := lessons.TryGo(func() error {
+				if b.runLesson(ctx) == nil {
+					completedCount.Add(1)
+				} else {
 					failedCount.Add(1)
-					return
 				}
-				completedCount.Add(1)
+				return nil
 			})
+			if !isStarted {
+				skippedCount++
+			}
 		case <-sampleTicker.C:
 			sampleCount++
-			fmt.Fprintf(b.output, "retention: after %s, %d lessons are complete and %d have failed; %s\n",
-				time.Since(startedAt).Round(time.Second), completedCount.Load(), failedCount.Load(), describeStoreSize(ctx, inspector))
+			fmt.Fprintf(b.output, "retention: after %s, %d lessons are complete, %d have failed and %d were skipped; %s\n",
+				time.Since(startedAt).Round(time.Second), completedCount.Load(), failedCount.Load(), skippedCount, describeStoreSize(ctx, inspector))
 		}
 	}
 	return nil
