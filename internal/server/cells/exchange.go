@@ -3,6 +3,7 @@ package cells
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -35,7 +36,17 @@ type status struct {
 	Map         cell.Map `json:"map"`
 	IsSettled   bool     `json:"settled"`
 	IsFinalized bool     `json:"finalized"`
-	Nodes       []node   `json:"nodes"`
+	// Nodes is omitted if the receiver has the list with NodesDigest.
+	Nodes       []node `json:"nodes,omitempty"`
+	NodesDigest string `json:"nodes_digest,omitempty"`
+}
+
+// omitKnownNodes returns s for a receiver that has the list with knownDigest.
+func (s status) omitKnownNodes(knownDigest string) status {
+	if knownDigest == s.NodesDigest {
+		s.Nodes = nil
+	}
+	return s
 }
 
 // message is a call between cells, which is refused unless the receiver has Name and any StoreID. One without a Request, an Admin or a FindOwner gets a status.
@@ -45,16 +56,19 @@ type message struct {
 	Status  *status                 `json:"status,omitempty"`
 	Request *cell.Request           `json:"request,omitempty"`
 	Admin   *admin.ForwardedRequest `json:"admin,omitempty"`
+	// KnownDigest is that of the receiver's nodes as the sender knows them, here and in an answer.
+	KnownDigest string `json:"known_digest,omitempty"`
 	// FindOwner names a room.
 	FindOwner string `json:"find_owner,omitempty"`
 }
 
 type answer struct {
-	Error      string                  `json:"error,omitempty"`
-	IsMismatch bool                    `json:"mismatch,omitempty"`
-	Status     status                  `json:"status,omitzero"`
-	Reply      cell.Reply              `json:"reply,omitzero"`
-	Admin      admin.ForwardedResponse `json:"admin,omitzero"`
+	Error       string                  `json:"error,omitempty"`
+	IsMismatch  bool                    `json:"mismatch,omitempty"`
+	Status      status                  `json:"status,omitzero"`
+	Reply       cell.Reply              `json:"reply,omitzero"`
+	Admin       admin.ForwardedResponse `json:"admin,omitzero"`
+	KnownDigest string                  `json:"known_digest,omitempty"`
 	// Owner is an incarnation, or empty for a room without an owner.
 	Owner string `json:"owner,omitempty"`
 }
@@ -71,6 +85,8 @@ type contact struct {
 	// peerURL is the node that gets the calls until one fails. failedURL is the last such node.
 	peerURL, failedURL string
 	heardAt            time.Time
+	// confirmedDigest is the KnownDigest of its last answer.
+	confirmedDigest string
 	// err is that of the last exchange.
 	err error
 }
@@ -90,11 +106,17 @@ func (s *Service) copyContact(storeID string) contact {
 }
 
 func (s *Service) getStatus() status {
-	state := s.GetState()
+	state, nodes := s.GetState(), s.listNodes()
 	return status{
 		Name: s.config.Name, StoreID: s.config.Store.ID(), Map: state.GetMap(), IsSettled: state.IsSettled(),
-		IsFinalized: s.config.Store.IsFinalized(), Nodes: s.listNodes(),
+		IsFinalized: s.config.Store.IsFinalized(), Nodes: nodes, NodesDigest: digestNodes(nodes),
 	}
+}
+
+func digestNodes(nodes []node) string {
+	digest := sha256.New()
+	_ = json.NewEncoder(digest).Encode(nodes) // they have only strings and flags
+	return fmt.Sprintf("%.12x", digest.Sum(nil))
 }
 
 // recordStatus fails if the map of other conflicts with this cell's.
@@ -106,6 +128,9 @@ func (s *Service) recordStatus(other status) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	known := s.getContact(other.StoreID)
+	if other.Nodes == nil {
+		other.Nodes, other.NodesDigest = known.status.Nodes, known.status.NodesDigest
+	}
 	known.status, known.heardAt = other, time.Now()
 	return nil
 }
@@ -134,7 +159,9 @@ func (s *Service) exchangeWithAll(ctx context.Context) {
 }
 
 func (s *Service) exchangeStatus(ctx context.Context, target cell.Cell) {
-	answered, err := s.sendToCell(ctx, callTimeout, target, message{Status: new(s.getStatus())})
+	previous := s.copyContact(target.StoreID)
+	sent := message{Status: new(s.getStatus().omitKnownNodes(previous.confirmedDigest)), KnownDigest: previous.status.NodesDigest}
+	answered, err := s.sendToCell(ctx, callTimeout, target, sent)
 	if err == nil {
 		err = s.recordStatus(answered.Status)
 	}
@@ -144,7 +171,7 @@ func (s *Service) exchangeStatus(ctx context.Context, target cell.Cell) {
 	if err != nil && known.err == nil && ctx.Err() == nil {
 		s.config.Logger.Warn("call of another cell failed", "cell", target.Name, "error", err)
 	}
-	known.err = err
+	known.err, known.confirmedDigest = err, answered.KnownDigest
 	// The first contact is any node in the map, and one after a failure any at all.
 	isNear := func(n node) bool { return n.Region == s.config.Region && !n.IsSwept && n.PeerURL != known.failedURL }
 	if err == nil && slices.ContainsFunc(known.status.Nodes, isNear) &&
@@ -249,9 +276,10 @@ func (s *Service) answerMessage(ctx context.Context, received message) (answered
 		}
 	case received.Status != nil:
 		err = s.recordStatus(*received.Status)
+		answered.KnownDigest = s.copyContact(received.Status.StoreID).status.NodesDigest
 		fallthrough
 	default:
-		answered.Status = s.getStatus()
+		answered.Status = s.getStatus().omitKnownNodes(received.KnownDigest)
 	}
 	return answered, err
 }

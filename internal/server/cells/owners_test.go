@@ -140,3 +140,28 @@ func TestCallsMoveToANodeInTheSameRegion(t *testing.T) {
 	}
 	require.Equal(t, []string{"far", "near", "near"}, *calledURLs)
 }
+
+func TestExchangeRepeatsNoListOfNodes(t *testing.T) {
+	home, _ := newHomeService(t)
+	s := newRetiredService()
+	connectServices(s, home)
+	s.nodes = map[string]node{}
+	var listCount int
+	callPeer := s.config.CallPeer
+	s.config.CallPeer = func(ctx context.Context, timeout time.Duration, peerURL string, input, output any) error {
+		err := callPeer(ctx, timeout, peerURL, input, output)
+		listCount = min(len(input.(message).Status.Nodes), 1) + min(len(output.(*answer).Status.Nodes), 1)
+		return err
+	}
+	for _, incarnation := range []string{"first", "second"} {
+		update := store.Update{Nodes: []store.NodeRecord{{Node: store.Node{Node: protocol.Node{Incarnation: incarnation}}}}}
+		s.RecordUpdate(update)
+		home.RecordUpdate(update)
+		for _, expectedListCount := range []int{2, 0} {
+			s.exchangeStatus(t.Context(), cell.Cell{Name: "other", StoreID: "2"})
+			require.Equal(t, expectedListCount, listCount)
+			require.Equal(t, home.listNodes(), s.copyContact("2").status.Nodes)
+			require.Equal(t, s.listNodes(), home.copyContact(s.config.Store.ID()).status.Nodes)
+		}
+	}
+}
