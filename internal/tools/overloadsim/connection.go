@@ -24,8 +24,8 @@ type connection struct {
 	client     *client
 	node       *node
 	generation uint64
-	// isSevered drops everything, as after a change of the client's address.
-	isSevered bool
+	// isBlackholed drops everything, as after a change of the client's address.
+	isBlackholed bool
 
 	// These belong to the client. upTick is the arrival of its last message, which later ones cannot overtake.
 	hasReachedServer, isClosedAtClient bool
@@ -80,7 +80,7 @@ func (conn *connection) drawArrivalTick(lastTick *int, random *rand.Rand) int {
 
 // transmitToServer runs handleArrival on the node, without waiting for its processor.
 func (conn *connection) transmitToServer(handleArrival func()) {
-	if s := conn.client.shard; !conn.isSevered {
+	if s := conn.client.shard; !conn.isBlackholed {
 		s.sendMessage(conn.node.actor, conn.drawArrivalTick(&conn.upTick, s.random), handleArrival)
 	}
 }
@@ -96,7 +96,7 @@ func (conn *connection) sendToServer(job func()) {
 func (conn *connection) sendInputToClient(input clientstate.Input) {
 	if near := conn.near; near != nil {
 		conn.sendThroughTunnel(near, func() { near.sendInputToClient(input) })
-	} else if n := conn.node; !conn.isSevered {
+	} else if n := conn.node; !conn.isBlackholed {
 		n.sendMessage(conn.client.shard.actor, conn.drawArrivalTick(&conn.downTick, n.random), func() { conn.receiveInput(input) })
 	}
 }

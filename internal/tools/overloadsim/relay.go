@@ -87,7 +87,7 @@ func blockOwners(sim *simulation, duration time.Duration, shards []*shard, isBlo
 func (c *client) blockNode(blocked *node) {
 	c.blockedNode, c.isAffected = blocked, true
 	for _, conn := range c.connections {
-		conn.isSevered = conn.isSevered || conn.node == blocked
+		conn.isBlackholed = conn.isBlackholed || conn.node == blocked
 	}
 }
 

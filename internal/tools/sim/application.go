@@ -37,22 +37,22 @@ func (f fault) delayJoin() {
 }
 
 func (c *client) abandonJoin() {
-	if w := c.world; !w.quiet {
-		c.dead, c.successorIndex = true, len(w.clients)
-		w.applyFault(&c.outages, c.joinDelay)
-		w.oracle.lastFaultEnd = max(w.oracle.lastFaultEnd, w.now+c.joinDelay)
-		w.startClient(c.claims.Room, c.claims.Identity)
+	if sim := c.simulation; !sim.quiet {
+		c.dead, c.successorIndex = true, len(sim.clients)
+		sim.applyFault(&c.outages, c.joinDelay)
+		sim.oracle.lastFaultEnd = max(sim.oracle.lastFaultEnd, sim.now+c.joinDelay)
+		sim.startClient(c.claims.Room, c.claims.Identity)
 	}
 }
 
 // hasH264 holds for two in three clients of the runs that finalize the upgrade.
-func (c *client) hasH264() bool { return c.world.messages != nil && c.index%3 != 0 }
+func (c *client) hasH264() bool { return c.simulation.messages != nil && c.index%3 != 0 }
 
 func (c *client) createTrack() protocol.Track {
 	track := protocol.Track{
 		ID:    fmt.Sprintf("track-%d-%d", c.index, len(c.trackKinds)+1),
-		Kind:  drawItem(c.world, c.claims.Grants.Publish),
-		Muted: c.world.random.IntN(4) == 0,
+		Kind:  drawItem(c.simulation, c.claims.Grants.Publish),
+		Muted: c.simulation.random.IntN(4) == 0,
 	}
 	if track.Kind.IsVideo() && c.hasH264() {
 		track.Codec, track.CanFallBack = protocol.CodecH264, true
@@ -63,7 +63,7 @@ func (c *client) createTrack() protocol.Track {
 
 // forgetDeniedTrack gives up a track that the owner refused, which only grants without its kind may cause.
 func (c *client) forgetDeniedTrack(trackID, reason string) {
-	if !slices.ContainsFunc(c.world.moderationCalls, func(call *moderationCall) bool {
+	if !slices.ContainsFunc(c.simulation.moderationCalls, func(call *moderationCall) bool {
 		return call.roomName == c.claims.Room && call.Identity == c.claims.Identity &&
 			call.Action == room.ModerationSetGrants && !slices.Contains(call.getEffectiveGrants().Publish, c.trackKinds[trackID])
 	}) {
@@ -77,8 +77,8 @@ func (c *client) forgetTrack(trackID string) {
 }
 
 func (c *client) scheduleChanges() {
-	c.world.schedule(c.world.drawDuration(0, 3*time.Second), func() {
-		if !c.dead && !c.world.quiet {
+	c.simulation.schedule(c.simulation.drawDuration(0, 3*time.Second), func() {
+		if !c.dead && !c.simulation.quiet {
 			c.makeChanges(1)
 			c.scheduleChanges()
 		}
@@ -94,20 +94,20 @@ func (c *client) makeChanges(count int) {
 }
 
 func (c *client) drawRequest() protocol.Request {
-	w := c.world
+	sim := c.simulation
 	var roomTracks []protocol.Track
 	for _, participant := range c.machine.Roster().Participants() {
 		roomTracks = append(roomTracks, participant.Tracks...)
 	}
-	switch choice := w.random.IntN(4); {
+	switch choice := sim.random.IntN(4); {
 	case choice == 0 && len(roomTracks) > 0:
-		action := drawItem(w, []protocol.Action{protocol.ActionSubscribe, protocol.ActionUnsubscribe})
-		return protocol.Request{Action: action, TrackID: drawItem(w, roomTracks).ID}
+		action := drawItem(sim, []protocol.Action{protocol.ActionSubscribe, protocol.ActionUnsubscribe})
+		return protocol.Request{Action: action, TrackID: drawItem(sim, roomTracks).ID}
 	case choice == 1 && len(c.trackIDs) > 0:
-		action := drawItem(w, []protocol.Action{protocol.ActionMute, protocol.ActionUnmute})
-		return protocol.Request{Action: action, TrackID: drawItem(w, c.trackIDs)}
-	case w.random.IntN(4) < len(c.trackIDs) && len(c.trackIDs) > c.minTrackCount:
-		index := w.random.IntN(len(c.trackIDs))
+		action := drawItem(sim, []protocol.Action{protocol.ActionMute, protocol.ActionUnmute})
+		return protocol.Request{Action: action, TrackID: drawItem(sim, c.trackIDs)}
+	case sim.random.IntN(4) < len(c.trackIDs) && len(c.trackIDs) > c.minTrackCount:
+		index := sim.random.IntN(len(c.trackIDs))
 		request := protocol.Request{Action: protocol.ActionUnpublish, TrackID: c.trackIDs[index]}
 		c.trackIDs = slices.Delete(c.trackIDs, index, index+1)
 		return request

@@ -13,7 +13,7 @@ import (
 // attributeOracle checks attributes and hidden participants, and shares no logic with package room. The oracle's general
 // checks add that every client ends with the stored roster.
 type attributeOracle struct {
-	world *world
+	simulation *simulation
 	// sequenceBySlide has the event that gave the room's attribute "slide" each of its values.
 	sequenceBySlide map[string]uint64
 }
@@ -28,7 +28,7 @@ func (o *messageOracle) getAttributeOracle() *attributeOracle {
 
 // checkCommitted handles a newly saved event that has attributes.
 func (o *attributeOracle) checkCommitted(history *roomHistory, event protocol.Event) {
-	o.world.counts["attributes saved"]++
+	o.simulation.counts["attributes saved"]++
 	if slide := event.Attributes.Room["slide"]; slide != "" {
 		if earlier := o.sequenceBySlide[slide]; earlier != 0 {
 			failf("attribute change of event %d was already saved as event %d", event.Sequence, earlier)
@@ -63,7 +63,7 @@ func (o *attributeOracle) checkState(roomName string, history *roomHistory) {
 	if state.Room.IsRecording != hasRecorder || hasRecorder && len(state.Sessions()) == 1 {
 		failf("%s has the recording mark %t and the participants %+v", roomName, state.Room.IsRecording, state.Participants())
 	}
-	entries, _ := o.world.store.ListPendingRecordings(context.Background(), "", len(o.world.oracle.rooms))
+	entries, _ := o.simulation.store.ListPendingRecordings(context.Background(), "", len(o.simulation.oracle.rooms))
 	isPending := slices.ContainsFunc(entries, func(entry store.PendingRecording) bool { return entry.Room == roomName })
 	if isPending != (!state.IsEmpty() && recorder.Presence != protocol.PresenceConnected) {
 		failf("%s is listed as pending: %t, and has the participants %+v", roomName, isPending, state.Participants())
@@ -92,7 +92,7 @@ func (o *attributeOracle) checkBackendResult(command room.Moderation, result roo
 	if saved := o.sequenceBySlide[command.Attributes.Room["slide"]]; saved != result.Sequence {
 		failf("attribute change of the backend has the result %d, but the log has sequence %d", result.Sequence, saved)
 	}
-	o.world.counts["backend attributes saved"]++
+	o.simulation.counts["backend attributes saved"]++
 }
 
 // isHiddenFrom reports whether c must not learn of identity.
@@ -120,6 +120,6 @@ func (o *oracle) checkEmptyRoom(history *roomHistory, event protocol.Event) {
 	}
 	// The result of a moderation also counts the session that it ends in this way.
 	if isModeratorRemoval(history.events[event.Sequence-2]) {
-		o.world.counts[moderationEventCount]++
+		o.simulation.counts[moderationEventCount]++
 	}
 }

@@ -15,12 +15,12 @@ const recorderIdentity = "recorder"
 // RunWithAttributes is RunWithMessages in a finalized cluster, in which clients and the backend also change attributes,
 // and hidden recorders keep joining.
 func RunWithAttributes(seed uint64, trace io.Writer) Result {
-	return runSeed(seed, trace, func(w *world, phase time.Duration) time.Duration {
-		w.messages = &messageOracle{world: w, finalizedAt: -maxFinalizationDelay, sent: map[string]*sentMessage{}}
-		w.messages.attributes = &attributeOracle{world: w, sequenceBySlide: map[string]uint64{}}
-		w.repeatWithClient(300*time.Millisecond, (*client).changeAttributes)
-		w.repeatWithClient(4*time.Second, func(c *client) { w.startClient(c.claims.Room, recorderIdentity) })
-		w.scheduleMessagesAndFaults(phase)
+	return runSeed(seed, trace, func(sim *simulation, phase time.Duration) time.Duration {
+		sim.messages = &messageOracle{simulation: sim, finalizedAt: -maxFinalizationDelay, sent: map[string]*sentMessage{}}
+		sim.messages.attributes = &attributeOracle{simulation: sim, sequenceBySlide: map[string]uint64{}}
+		sim.repeatWithClient(300*time.Millisecond, (*client).changeAttributes)
+		sim.repeatWithClient(4*time.Second, func(c *client) { sim.startClient(c.claims.Room, recorderIdentity) })
+		sim.scheduleMessagesAndFaults(phase)
 		return phase
 	})
 }
@@ -28,7 +28,7 @@ func RunWithAttributes(seed uint64, trace io.Writer) Result {
 // addAttributeClaims changes nothing in any other kind of run.
 func (c *client) addAttributeClaims(join *protocol.Join) {
 	switch {
-	case c.world.messages.getAttributeOracle() == nil:
+	case c.simulation.messages.getAttributeOracle() == nil:
 	case c.claims.Identity == recorderIdentity:
 		c.claims.Kind, c.claims.Grants = protocol.ParticipantRecorder, protocol.Grants{Subscribe: true}
 		join.Tracks, c.trackIDs = nil, nil
@@ -40,24 +40,24 @@ func (c *client) addAttributeClaims(join *protocol.Join) {
 
 // changeAttributes gives each change of the room's slide its own value.
 func (c *client) changeAttributes() {
-	w := c.world
+	sim := c.simulation
 	if !c.canSendData() {
 		return
 	}
 	own := func(values protocol.Attributes) map[string]protocol.Attributes {
 		return map[string]protocol.Attributes{c.claims.Identity: values}
 	}
-	slide := protocol.Attributes{"slide": fmt.Sprint(w.random.Uint64())}
-	other := drawItem(w, []string{"student-0", "student-1", "student-2", recorderIdentity})
-	change := drawItem(w, []protocol.AttributeChange{
+	slide := protocol.Attributes{"slide": fmt.Sprint(sim.random.Uint64())}
+	other := drawItem(sim, []string{"student-0", "student-1", "student-2", recorderIdentity})
+	change := drawItem(sim, []protocol.AttributeChange{
 		{Participants: own(protocol.Attributes{"hand": "up"})},
 		{Participants: own(protocol.Attributes{"hand": "", protocol.NameKey: slide["slide"]})},
 		{Participants: own(protocol.Attributes{"hand": "up", "role": "tutor"})},
 		{Room: slide, Participants: map[string]protocol.Attributes{other: {"hand": "up"}}},
 		{Room: slide, Participants: map[string]protocol.Attributes{other: {"hand": ""}}},
 	})
-	if w.random.IntN(8) == 0 {
-		w.startModeration(c.claims.Room, room.Moderation{Action: room.ModerationSetAttributes, Attributes: &protocol.AttributeChange{Room: slide}})
+	if sim.random.IntN(8) == 0 {
+		sim.startModeration(c.claims.Room, room.Moderation{Action: room.ModerationSetAttributes, Attributes: &protocol.AttributeChange{Room: slide}})
 	} else {
 		c.step(clientstate.Submit{Request: protocol.Request{Action: protocol.ActionSetAttributes, Attributes: &change}})
 	}

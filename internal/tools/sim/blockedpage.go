@@ -15,13 +15,13 @@ func (c *client) sendWhileBlocked() {
 	if c.hasMediaAtOwner() {
 		c.reportActivity(c.findPath(c.selection.SendID))
 	}
-	c.world.schedule(reachabilityInterval, c.sendWhileBlocked)
+	c.simulation.schedule(reachabilityInterval, c.sendWhileBlocked)
 }
 
 // hasMediaAtOwner reports whether the client's packets reach the node that the store names as the room's owner.
 func (c *client) hasMediaAtOwner() bool {
 	path := c.findPath(c.selection.SendID)
-	ownership, _ := c.world.store.GetOwnership(context.Background(), c.claims.Room)
+	ownership, _ := c.simulation.store.GetOwnership(context.Background(), c.claims.Room)
 	running, _ := c.findServerEnd(path)
 	return running != nil && running.report.IsOwner && running.report.Position.Epoch == ownership.Epoch
 }

@@ -40,34 +40,34 @@ type client struct {
 	observations
 }
 
-func (w *world) startClient(roomName, identity string) {
+func (sim *simulation) startClient(roomName, identity string) {
 	c := &client{
-		process: newProcess(w), index: len(w.clients), partitions: map[*host]*faultCount{}, trackTransportIDs: map[string]uint64{},
-		latency: drawItem(w, []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}),
+		process: newProcess(sim), index: len(sim.clients), partitions: map[*host]*faultCount{}, trackTransportIDs: map[string]uint64{},
+		latency: drawItem(sim, []time.Duration{time.Millisecond, 40 * time.Millisecond, 150 * time.Millisecond}),
 		claims: auth.Claims{
-			Room: roomName, Identity: identity, Region: w.regions.formatRegion(getRoomRegion(roomName)), Grants: auth.AllGrants(), ExpiresAt: wallClockStart.Add(w.now + tokenLifetime),
+			Room: roomName, Identity: identity, Region: sim.regions.formatRegion(getRoomRegion(roomName)), Grants: auth.AllGrants(), ExpiresAt: wallClockStart.Add(sim.now + tokenLifetime),
 		},
 		application:  application{trackKinds: map[string]protocol.TrackKind{}},
 		observations: observations{requests: map[uint64]*observedRequest{}},
 	}
 	config := clientstate.Config{
-		Secret: fmt.Sprint("secret-", c.index), Fingerprint: simenv.Fingerprint, Random: w.forkRandom(),
-		Join: protocol.Join{Token: simenv.BuildToken(roomName), AutoSubscribe: w.random.IntN(4) > 0}, NoStandby: w.random.IntN(5) == 0,
+		Secret: fmt.Sprint("secret-", c.index), Fingerprint: simenv.Fingerprint, Random: sim.forkRandom(),
+		Join: protocol.Join{Token: simenv.BuildToken(roomName), AutoSubscribe: sim.random.IntN(4) > 0}, NoStandby: sim.random.IntN(5) == 0,
 	}
-	config.MovesTransport = w.moving.includesClient(c.index)
+	config.MovesTransport = sim.moving.includesClient(c.index)
 	if c.hasH264() {
 		config.Codecs = []protocol.Codec{protocol.CodecH264}
 	}
-	for range w.random.IntN(3) {
+	for range sim.random.IntN(3) {
 		config.Join.Tracks = append(config.Join.Tracks, c.createTrack())
 	}
 	c.addAttributeClaims(&config.Join)
-	for _, host := range w.hosts {
+	for _, host := range sim.hosts {
 		config.URLs, c.partitions[host] = append(config.URLs, host.url), new(faultCount)
 	}
 	c.hasNoStandby = config.NoStandby
 	c.secretHash, c.machine = room.HashSecret(config.Secret), clientstate.New(config)
-	w.clients = append(w.clients, c)
+	sim.clients = append(sim.clients, c)
 	c.step()
 	c.scheduleChanges()
 	c.observeReachability()
@@ -85,17 +85,17 @@ func (c *client) canSignal(target *host) bool {
 	return c.canReach(target) && target.signalingPartitions == 0
 }
 
-// severSockets makes every socket go silent without closing.
-func (c *client) severSockets() {
+// blackholeSockets makes every socket go silent without closing.
+func (c *client) blackholeSockets() {
 	for _, conn := range c.connections {
-		conn.up.severed, conn.down.severed = true, true
+		conn.up.isBlackholed, conn.down.isBlackholed = true, true
 	}
 }
 
 func (c *client) step(inputs ...clientstate.Input) {
 	c.execute(func() {
 		for _, effect := range c.machine.Step(c.readClock(), c.appendPathChanges(inputs)...) {
-			c.world.oracle.checkClientEffect(c, effect)
+			c.simulation.oracle.checkClientEffect(c, effect)
 			c.executeEffect(effect)
 		}
 		c.scheduleTimer()
@@ -103,13 +103,13 @@ func (c *client) step(inputs ...clientstate.Input) {
 }
 
 func (c *client) scheduleTimer() {
-	w := c.world
-	at := w.now + time.Duration(float64(c.machine.NextTimeout())/c.clockRate) + time.Microsecond
-	if c.dead || c.timerAt > w.now && c.timerAt <= at {
+	sim := c.simulation
+	at := sim.now + time.Duration(float64(c.machine.NextTimeout())/c.clockRate) + time.Microsecond
+	if c.dead || c.timerAt > sim.now && c.timerAt <= at {
 		return
 	}
 	c.timerAt = at
-	w.schedule(at-w.now, func() {
+	sim.schedule(at-sim.now, func() {
 		if c.timerAt == at {
 			c.step()
 		}
@@ -120,7 +120,7 @@ func (c *client) executeEffect(effect clientstate.Effect) {
 	c.executeMoveEffect(effect)
 	switch effect := effect.(type) {
 	case clientstate.Dial:
-		c.connections = append(c.connections, c.dialHost(effect.Generation, c.world.findHost(effect.URL)))
+		c.connections = append(c.connections, c.dialHost(effect.Generation, c.simulation.findHost(effect.URL)))
 	case clientstate.Send:
 		c.connections[effect.Generation-1].sendToServer(effect.Message)
 	case clientstate.Close:
@@ -135,12 +135,12 @@ func (c *client) executeEffect(effect clientstate.Effect) {
 		c.paths = slices.DeleteFunc(c.paths, func(path *mediaPath) bool { return path.TransportID == effect.TransportID })
 	case clientstate.SelectTransports:
 		if effect.SendID != c.selection.SendID {
-			c.world.logf("%s sends to %s", c, effect.URL)
+			c.simulation.logf("%s sends to %s", c, effect.URL)
 			c.previousSendID = c.selection.SendID
 		}
 		c.selection = effect
 	case clientstate.StateChanged:
-		c.world.logf("%s is %s", c, effect.State)
+		c.simulation.logf("%s is %s", c, effect.State)
 		c.state = effect.State
 	case clientstate.Ended:
 		c.dead = true
@@ -148,6 +148,6 @@ func (c *client) executeEffect(effect clientstate.Effect) {
 		if !isRefusal {
 			failf("%s ended with %v", c, effect.Err)
 		}
-		c.world.oracle.checkEndReason(c, reason)
+		c.simulation.oracle.checkEndReason(c, reason)
 	}
 }

@@ -28,7 +28,7 @@ type collisionTimer struct {
 
 // advanceCollisionTimer runs before each effect of the client, and periodically.
 func (c *client) advanceCollisionTimer() {
-	timer, now := &c.collisionTimer, c.world.now
+	timer, now := &c.collisionTimer, c.simulation.now
 	if timer.isClockRunning {
 		timer.connectedTime, timer.reconnectTime = timer.connectedTime+now-timer.advancedAt, timer.reconnectTime+now-timer.advancedAt
 	}
@@ -37,7 +37,7 @@ func (c *client) advanceCollisionTimer() {
 	timer.isClockRunning = !c.dead && c.pauses == 0
 	if isServedByOwner {
 		timer.reconnectTime = 0
-	} else if c.world.boundsReconnects || !c.canReachCommittingNode() {
+	} else if c.simulation.boundsReconnects || !c.canReachCommittingNode() {
 		timer.discardReconnect()
 	}
 	if !timer.offerPending && !timer.isRebuilding && max(timer.attachedAt, timer.transitionedAt) < now {
@@ -52,12 +52,12 @@ func (c *client) checkCollision(effect clientstate.Effect) {
 	c.advanceCollisionTimer()
 	switch effect := effect.(type) {
 	case clientstate.Attached:
-		c.attachedAt, c.isRebuilding = c.world.now, false
+		c.attachedAt, c.isRebuilding = c.simulation.now, false
 	case clientstate.Transitioned:
 		if effect.Operation == negotiation.Rollback {
-			c.world.counts["rollback"]++
+			c.simulation.counts["rollback"]++
 		}
-		c.recordTransition(c.world.now, effect.Transition)
+		c.recordTransition(c.simulation.now, effect.Transition)
 	}
 }
 

@@ -16,7 +16,7 @@ import (
 // findDivergence returns nil once the store, the forwarding tables and every client agree, and every move
 // has a result.
 func (o *oracle) findDivergence() error {
-	for _, c := range o.world.clients {
+	for _, c := range o.simulation.clients {
 		if err := compareClient(c, o.getRoom(c.claims.Room).state); err != nil {
 			return fmt.Errorf("%s: %w", c, err)
 		}
@@ -24,12 +24,12 @@ func (o *oracle) findDivergence() error {
 			return err
 		}
 	}
-	for _, host := range o.world.hosts {
+	for _, host := range o.simulation.hosts {
 		if n := host.node; !n.dead && n.pendingMoveCount > 0 {
 			return fmt.Errorf("%s has not answered %d moves", n.self.Incarnation, n.pendingMoveCount)
 		}
 	}
-	return o.world.findModerationDivergence()
+	return o.simulation.findModerationDivergence()
 }
 
 func compareClient(c *client, state room.State) error {
@@ -126,10 +126,10 @@ func listTrackIDs(tracks []protocol.Track) []string {
 
 // findLeakedRecord returns nil once the store has no room, and no lease or record of a dead node.
 func (o *oracle) findLeakedRecord() error {
-	records := o.world.store.ListRecords()
-	leases, _ := o.world.store.ListLeases(context.Background())
+	records := o.simulation.store.ListRecords()
+	leases, _ := o.simulation.store.ListLeases(context.Background())
 	liveCount := 0
-	for _, host := range o.world.hosts {
+	for _, host := range o.simulation.hosts {
 		if !host.node.dead {
 			liveCount++
 		}

@@ -29,7 +29,7 @@ func callForReply[R any](n *node, target store.Node, tag *any, getInput func() c
 			report(outcome, reply)
 		}
 	}
-	n.world.schedule(cluster.ProbeTimeout, func() { finish(cluster.ProbeSilent, noReply) })
+	n.simulation.schedule(cluster.ProbeTimeout, func() { finish(cluster.ProbeSilent, noReply) })
 	*tag = func(reply R) { finish(cluster.ProbeAlive, reply) }
 	n.callPeer(target, getInput(), func(outcome cluster.ProbeOutcome) {
 		if outcome == cluster.ProbeCrashed {
@@ -46,21 +46,21 @@ func (r *runningRoom) mayForward() bool {
 
 // checkConfirmedRestrictions checks that no table that a node may forward by, under any epoch, bypasses a
 // restriction that the admin API has confirmed.
-func (w *world) checkConfirmedRestrictions() {
-	for _, host := range w.hosts {
+func (sim *simulation) checkConfirmedRestrictions() {
+	for _, host := range sim.hosts {
 		host.node.checkConfirmedRestrictions()
 	}
 }
 
 func (n *node) checkConfirmedRestrictions() {
 	for _, running := range n.rooms {
-		history := n.world.oracle.getRoom(running.id.Room)
+		history := n.simulation.oracle.getRoom(running.id.Room)
 		if !running.mayForward() {
-			n.world.counts["stale transport without a permit"] += len(running.table.Transports)
+			n.simulation.counts["stale transport without a permit"] += len(running.table.Transports)
 			continue
 		}
 		if !running.report.IsOwner && len(running.table.Transports) > 0 {
-			n.world.counts[map[bool]string{true: "standby checked", false: "retiring replica checked"}[running.deadline.IsZero()]]++
+			n.simulation.counts[map[bool]string{true: "standby checked", false: "retiring replica checked"}[running.deadline.IsZero()]]++
 		}
 		history.checkConfirmedGroups(running)
 		for _, restriction := range history.restrictions {

@@ -10,14 +10,14 @@ import (
 // faultCount is the number of overlapping faults of one kind that are in force.
 type faultCount int
 
-func (w *world) applyFault(count *faultCount, duration time.Duration) {
+func (sim *simulation) applyFault(count *faultCount, duration time.Duration) {
 	*count++
-	w.schedule(duration, func() { *count-- })
+	sim.schedule(duration, func() { *count-- })
 }
 
 // fault has the random parameters of one injection. Each kind uses some of them.
 type fault struct {
-	*world
+	*simulation
 	host     *host
 	client   *client
 	duration time.Duration
@@ -29,8 +29,8 @@ type faultKind struct {
 }
 
 var faultKinds = []faultKind{
-	{"crash", func(f fault) { f.setTrap(f.host.node.exit) }},
-	{"pause", func(f fault) { n := f.host.node; f.setTrap(func() { n.pause(f.duration) }) }},
+	{"crash", func(f fault) { f.scheduleBetweenActions(f.host.node.exit) }},
+	{"pause", func(f fault) { n := f.host.node; f.scheduleBetweenActions(func() { n.pause(f.duration) }) }},
 	{"drain", fault.drainNode},
 	{"drain and undrain", fault.drainAndUndrain},
 	{"move", fault.moveRoom},
@@ -38,7 +38,7 @@ var faultKinds = []faultKind{
 	{"peer partition", func(f fault) { f.apply(&f.host.peerPartitions) }},
 	{"heartbeat partition", func(f fault) { f.apply(&f.host.heartbeatPartitions) }},
 	{"false suspicion", fault.suspectNode},
-	{"partition of two nodes", func(f fault) { f.apply(f.host.getPairPartitions(drawItem(f.world, f.hosts))) }},
+	{"partition of two nodes", func(f fault) { f.apply(f.host.getPairPartitions(drawItem(f.simulation, f.hosts))) }},
 	{"client partition", func(f fault) { f.apply(&f.host.clientPartitions) }},
 	{"client and peer partition", func(f fault) { f.apply(&f.host.clientPartitions, &f.host.peerPartitions) }},
 	{"full partition", func(f fault) { f.apply(&f.host.clientPartitions, &f.host.peerPartitions, &f.host.storePartitions) }},
@@ -73,45 +73,45 @@ func ListFaultNames() []string {
 
 // scheduleFaults injects faults that all end within phase. Each run uses its own few kinds at its own
 // rate, which reaches rare combinations sooner than drawing from all kinds does.
-func (w *world) scheduleFaults(phase time.Duration) {
+func (sim *simulation) scheduleFaults(phase time.Duration) {
 	var kinds []faultKind
-	for range 1 + w.random.IntN(6) {
-		kinds = append(kinds, drawItem(w, faultKinds))
+	for range 1 + sim.random.IntN(6) {
+		kinds = append(kinds, drawItem(sim, faultKinds))
 	}
-	maxInterval := w.drawDuration(500*time.Millisecond, 6*time.Second)
-	for at := w.drawDuration(0, 4*time.Second); at < phase; at += w.drawDuration(0, maxInterval) {
-		w.schedule(at, func() { w.injectFault(drawItem(w, kinds), phase) })
+	maxInterval := sim.drawDuration(500*time.Millisecond, 6*time.Second)
+	for at := sim.drawDuration(0, 4*time.Second); at < phase; at += sim.drawDuration(0, maxInterval) {
+		sim.schedule(at, func() { sim.injectFault(drawItem(sim, kinds), phase) })
 	}
 }
 
 // injectFault sometimes adds a fault of any kind at the same instant or during the move that this one
 // causes: the standby fails with the owner, or the target, the store or a client in mid-handover.
-func (w *world) injectFault(kind faultKind, phase time.Duration) {
-	if len(w.clients) == 0 || w.now >= phase {
+func (sim *simulation) injectFault(kind faultKind, phase time.Duration) {
+	if len(sim.clients) == 0 || sim.now >= phase {
 		return
 	}
-	f := w.drawFault(phase)
-	w.logf("FAULT %s (%s, %s, %s)", kind.name, f.host.name, f.client, f.duration)
-	w.counts["fault: "+kind.name]++
-	if slices.ContainsFunc(w.clients, func(c *client) bool { return !c.dead && c.isMoving() }) {
-		w.counts["fault during a move"]++
+	f := sim.drawFault(phase)
+	sim.logf("FAULT %s (%s, %s, %s)", kind.name, f.host.name, f.client, f.duration)
+	sim.counts["fault: "+kind.name]++
+	if slices.ContainsFunc(sim.clients, func(c *client) bool { return !c.dead && c.isMoving() }) {
+		sim.counts["fault during a move"]++
 	}
-	w.oracle.lastFaultEnd = max(w.oracle.lastFaultEnd, w.now+f.duration)
-	w.oracle.mayChangePresence = w.oracle.mayChangePresence || !slices.Contains(harmlessFaultNames, kind.name)
+	sim.oracle.lastFaultEnd = max(sim.oracle.lastFaultEnd, sim.now+f.duration)
+	sim.oracle.mayChangePresence = sim.oracle.mayChangePresence || !slices.Contains(harmlessFaultNames, kind.name)
 	kind.inject(f)
-	if w.random.IntN(4) == 0 {
-		delay := w.drawDuration(0, drawItem(w, []time.Duration{0, 200 * time.Millisecond, 2 * time.Second}))
-		w.schedule(delay, func() { w.injectFault(drawItem(w, faultKinds), phase) })
+	if sim.random.IntN(4) == 0 {
+		delay := sim.drawDuration(0, drawItem(sim, []time.Duration{0, 200 * time.Millisecond, 2 * time.Second}))
+		sim.schedule(delay, func() { sim.injectFault(drawItem(sim, faultKinds), phase) })
 	}
 }
 
-func (w *world) drawFault(phase time.Duration) fault {
-	return fault{world: w, host: drawItem(w, w.hosts), client: drawItem(w, w.clients), duration: min(w.drawFaultDuration(), phase-w.now)}
+func (sim *simulation) drawFault(phase time.Duration) fault {
+	return fault{simulation: sim, host: drawItem(sim, sim.hosts), client: drawItem(sim, sim.clients), duration: min(sim.drawFaultDuration(), phase-sim.now)}
 }
 
 // drawFaultDuration spreads durations around each of the system's timeouts.
-func (w *world) drawFaultDuration() time.Duration {
-	return w.drawDuration(0, drawItem(w, []time.Duration{
+func (sim *simulation) drawFaultDuration() time.Duration {
+	return sim.drawDuration(0, drawItem(sim, []time.Duration{
 		100 * time.Millisecond, time.Second, time.Second, 4 * time.Second, 4 * time.Second, 12 * time.Second, 45 * time.Second,
 	}))
 }
@@ -122,12 +122,12 @@ func (f fault) apply(counts ...*faultCount) {
 	}
 }
 
-func (f fault) setTrap(trap func()) {
-	f.host.node.trap, f.host.node.trapCountdown = trap, 1+f.random.IntN(30)
+func (f fault) scheduleBetweenActions(pendingFault func()) {
+	f.host.node.pendingFault, f.host.node.pendingFaultCountdown = pendingFault, 1+f.random.IntN(30)
 }
 
 func (f fault) switchNetwork() {
-	f.client.severSockets()
+	f.client.blackholeSockets()
 	f.apply(&f.client.outages)
 	if f.random.IntN(2) == 0 {
 		f.schedule(f.duration, func() { f.client.step(clientstate.NetworkChanged{}) })
@@ -137,7 +137,7 @@ func (f fault) switchNetwork() {
 // resetSockets loses whatever is in flight, and tells both ends.
 func (f fault) resetSockets() {
 	connections := f.client.connections
-	f.client.severSockets()
+	f.client.blackholeSockets()
 	for _, conn := range connections {
 		f.client.step(clientstate.Closed{Generation: conn.generation})
 		if conn.node != nil && !conn.serverClosed {
@@ -149,14 +149,14 @@ func (f fault) resetSockets() {
 func (f fault) startChangeBurst() {
 	for _, client := range f.clients {
 		if client.claims.Room == f.client.claims.Room {
-			client.makeChanges(drawItem(f.world, []int{2, 5, 40}))
+			client.makeChanges(drawItem(f.simulation, []int{2, 5, 40}))
 		}
 	}
 }
 
 func (f fault) killClient() {
 	f.client.dead = true
-	f.client.severSockets()
+	f.client.blackholeSockets()
 }
 
 func (f fault) reloadClient() {

@@ -14,24 +14,24 @@ import (
 
 // RunWithGroups is Run in a finalized cluster whose backend keeps assigning breakout groups.
 func RunWithGroups(seed uint64, trace io.Writer) Result {
-	return runSeed(seed, trace, func(w *world, phase time.Duration) time.Duration {
-		w.messages = &messageOracle{world: w, finalizedAt: -maxFinalizationDelay}
-		w.repeatWithClient(time.Second, w.assignGroups)
-		w.scheduleFaults(phase)
+	return runSeed(seed, trace, func(sim *simulation, phase time.Duration) time.Duration {
+		sim.messages = &messageOracle{simulation: sim, finalizedAt: -maxFinalizationDelay}
+		sim.repeatWithClient(time.Second, sim.assignGroups)
+		sim.scheduleFaults(phase)
 		return phase
 	})
 }
 
 // assignGroups gives every identity of the room of c a random group.
-func (w *world) assignGroups(c *client) {
-	state, groups := w.oracle.getRoom(c.claims.Room).state, protocol.Groups{}
+func (sim *simulation) assignGroups(c *client) {
+	state, groups := sim.oracle.getRoom(c.claims.Room).state, protocol.Groups{}
 	if state.IsEmpty() {
 		return
 	}
 	for _, participant := range state.Participants() {
-		groups[participant.Identity] = drawItem(w, []string{protocol.MainGroup, "red", "red", "blue", protocol.AllGroups})
+		groups[participant.Identity] = drawItem(sim, []string{protocol.MainGroup, "red", "red", "blue", protocol.AllGroups})
 	}
-	w.startModeration(c.claims.Room, room.Moderation{Action: room.ModerationReplaceGroups, Groups: groups.ListMembers()})
+	sim.startModeration(c.claims.Room, room.Moderation{Action: room.ModerationReplaceGroups, Groups: groups.ListMembers()})
 }
 
 // assignment has the groups from the event at sequence on. The oracle derives it from the events, without package roster.
@@ -69,7 +69,7 @@ func (h *roomHistory) checkConfirmedGroups(running *runningRoom) {
 		subscriber := running.node.connections[replica.ConnectionID(entry.ID)].client
 		for _, downlink := range entry.Downlinks {
 			_, publisher, isLive := h.state.FindTrack(downlink.TrackID)
-			subscriber.world.counts["downlink checked against the groups"]++
+			subscriber.simulation.counts["downlink checked against the groups"]++
 			if isLive && !slices.ContainsFunc(h.assignments, func(a assignment) bool { return a.allowsMedia(subscriber.claims.Identity, publisher) }) {
 				failf("transport of %s has track %s of %s, against the confirmed groups %+v", subscriber, downlink.TrackID, publisher, h.assignments[0])
 			}

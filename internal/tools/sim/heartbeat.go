@@ -16,7 +16,7 @@ var verdictNames = map[health.Verdict]string{
 }
 
 // monitor does what package heartbeat does for one incarnation. Its steps do not count toward a
-// trap, which would otherwise rarely fall between two effects.
+// pendingFault, which would otherwise rarely fall between two effects.
 type monitor struct {
 	node      *node
 	detector  *health.Detector
@@ -27,8 +27,8 @@ type monitor struct {
 
 func (n *node) startMonitor() {
 	n.monitor = &monitor{node: n, detector: health.NewDetector(n.self.Incarnation), startTime: n.readClock()}
-	if !n.world.blocksHeartbeats {
-		n.world.schedule(n.world.drawDuration(time.Millisecond, health.Interval), n.monitor.runInterval)
+	if !n.simulation.blocksHeartbeats {
+		n.simulation.schedule(n.simulation.drawDuration(time.Millisecond, health.Interval), n.monitor.runInterval)
 	}
 }
 
@@ -37,7 +37,7 @@ func (m *monitor) runInterval() {
 	if n.dead {
 		return
 	}
-	n.world.schedule(time.Duration(float64(health.Interval)/n.clockRate), m.runInterval)
+	n.simulation.schedule(time.Duration(float64(health.Interval)/n.clockRate), m.runInterval)
 	if n.pauses > 0 {
 		return
 	}
@@ -45,7 +45,7 @@ func (m *monitor) runInterval() {
 	for _, event := range m.detector.Step(now, m.received) {
 		m.reportEvent(event)
 	}
-	m.detector.ReportsEarlySilence = n.world.moving.includesNode(n)
+	m.detector.ReportsEarlySilence = n.simulation.moving.includesNode(n)
 	for _, lateness := range m.detector.PollLateness() {
 		n.sendToAgent(cluster.NodeLate(lateness))
 	}
@@ -54,14 +54,14 @@ func (m *monitor) runInterval() {
 	// The model has too few packets for a health.MediaSilenceDetector.
 	heartbeat.Timestamp, heartbeat.IsMediaSilent = now, n.host.clientPartitions > 0
 	for _, member := range receivers {
-		switch target := n.world.findHost(member.PeerURL); {
+		switch target := n.simulation.findHost(member.PeerURL); {
 		case n.host.dropsHeartbeats() || target.dropsHeartbeats() || n.host.isPartitionedFrom(target):
 		case target.node.dead:
 			m.detector.RecordRefusal(member.Incarnation)
 		case target.region == n.host.region:
 			target.node.monitor.receiveHeartbeat(heartbeat)
 		default:
-			n.world.schedule(n.world.regions.getDelay(n.host.region, target.region), func() { target.node.monitor.receiveHeartbeat(heartbeat) })
+			n.simulation.schedule(n.simulation.regions.getDelay(n.host.region, target.region), func() { target.node.monitor.receiveHeartbeat(heartbeat) })
 		}
 	}
 }
@@ -77,9 +77,9 @@ func (h *host) dropsHeartbeats() bool {
 }
 
 func (m *monitor) reportEvent(event health.Event) {
-	w, verdict := m.node.world, verdictNames[event.Verdict]
-	w.logf("%s finds %s %s", m.node.self.Incarnation, event.Incarnation, verdict)
-	w.counts["suspicion: "+verdict]++
+	sim, verdict := m.node.simulation, verdictNames[event.Verdict]
+	sim.logf("%s finds %s %s", m.node.self.Incarnation, event.Incarnation, verdict)
+	sim.counts["suspicion: "+verdict]++
 	m.node.sendToAgent(cluster.ConvertHealthEvent(event))
 }
 

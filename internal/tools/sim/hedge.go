@@ -11,6 +11,6 @@ func (n *node) checkHedgedRooms(effect cluster.HedgeAudio) {
 		}
 	}
 	if effect.Silence > 0 {
-		n.world.counts["audio hedged"] += len(effect.Rooms)
+		n.simulation.counts["audio hedged"] += len(effect.Rooms)
 	}
 }

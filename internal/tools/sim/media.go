@@ -32,7 +32,7 @@ func (c *client) findPath(transportID uint64) *mediaPath {
 
 func (c *client) configurePath(configure clientstate.ConfigureTransport) {
 	if path := c.findPath(configure.TransportID); path == nil {
-		c.paths = append(c.paths, &mediaPath{ConfigureTransport: configure, PathMonitor: simenv.PathMonitor{ReceivedAt: c.world.now}})
+		c.paths = append(c.paths, &mediaPath{ConfigureTransport: configure, PathMonitor: simenv.PathMonitor{ReceivedAt: c.simulation.now}})
 	} else {
 		// A connected transport keeps its endpoints.
 		path.Sending, path.Receiving = configure.Sending, configure.Receiving
@@ -44,7 +44,7 @@ func (c *client) findServerEnd(path *mediaPath) (*runningRoom, *table.Transport)
 	if path == nil {
 		return nil, nil
 	}
-	host := c.world.findHost(path.Node.URL)
+	host := c.simulation.findHost(path.Node.URL)
 	if !host.isRunning() || c.findMediaRoute(path, host) == nil {
 		return nil, nil
 	}
@@ -60,10 +60,10 @@ func (c *client) findServerEnd(path *mediaPath) (*runningRoom, *table.Transport)
 // the others were browsers.
 func (r *runningRoom) announceActivation() {
 	activation := protocol.Activation(r.table.Activation)
-	for _, c := range r.node.world.clients {
+	for _, c := range r.node.simulation.clients {
 		for _, path := range c.paths {
 			if running, entry := c.findServerEnd(path); running == r && !entry.IsReplaced && c.index%2 == 0 && activation.Epoch != 0 {
-				c.world.schedule(c.latency/2, func() { c.step(clientstate.Activated{TransportID: path.TransportID, Activation: activation}) })
+				c.simulation.schedule(c.latency/2, func() { c.step(clientstate.Activated{TransportID: path.TransportID, Activation: activation}) })
 			}
 		}
 	}
@@ -83,14 +83,14 @@ func (p *mediaPath) findEntry(forwarding table.Table) *table.Transport {
 
 // reportActivity tells the owner at the end of a working path that packets arrive, as package forward does.
 func (c *client) reportActivity(path *mediaPath) {
-	target, relayURL := c.world.findHost(path.Node.URL), ""
+	target, relayURL := c.simulation.findHost(path.Node.URL), ""
 	route := c.findMediaRoute(path, target)
-	if route.node.reachability.RecordDatagram(route.node.readClock()); c.world.now-path.reportedAt < table.ActivityInterval {
+	if route.node.reachability.RecordDatagram(route.node.readClock()); c.simulation.now-path.reportedAt < table.ActivityInterval {
 		return
 	}
-	if path.reportedAt = c.world.now; route != target {
+	if path.reportedAt = c.simulation.now; route != target {
 		relayURL = route.url
-		c.world.counts["media relayed"]++
+		c.simulation.counts["media relayed"]++
 	}
 	for _, running := range target.node.rooms {
 		if entry := path.findEntry(running.table); entry != nil {
@@ -109,7 +109,7 @@ func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Inp
 				inputs = append(inputs, clientstate.MediaReceived{})
 			}
 		}
-		if state, isDue := path.Update(c.world.now, entry != nil); isDue {
+		if state, isDue := path.Update(c.simulation.now, entry != nil); isDue {
 			inputs = append(inputs, clientstate.PathChanged{TransportID: path.TransportID, State: state})
 		}
 	}

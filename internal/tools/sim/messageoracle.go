@@ -14,7 +14,7 @@ import (
 // messageOracle checks messages against what their senders asked for, and shares no logic with package messages. The
 // oracle's general checks add that every client applies the committed events once and in order.
 type messageOracle struct {
-	world       *world
+	simulation  *simulation
 	finalizedAt time.Duration
 	// sent is keyed by data.
 	sent map[string]*sentMessage
@@ -67,7 +67,7 @@ func (o *messageOracle) checkCommitted(history *roomHistory, event protocol.Even
 		failf("message of event %d was already saved as event %d, or names the sequence %d", event.Sequence, sent.sequence, event.Message.Sequence)
 	}
 	sent.sequence = event.Sequence
-	o.world.counts["message saved"]++
+	o.simulation.counts["message saved"]++
 	if c := sent.sender; c != nil && (c.endReason != "" || history.clients[event.Identity] != c) {
 		failf("message of %s was saved as event %d after its session had ended with %q", c, event.Sequence, c.endReason)
 	}
@@ -86,13 +86,13 @@ func (o *messageOracle) restoreSkipped(history *roomHistory, c *client, event pr
 	committed := history.events[event.Sequence-1]
 	isBare := reflect.DeepEqual(event, protocol.Event{Sequence: committed.Sequence, Epoch: committed.Epoch, Type: protocol.EventSkipped})
 	if isBare && isHiddenFrom(c, committed.Identity) {
-		o.world.counts["hidden event skipped"]++
+		o.simulation.counts["hidden event skipped"]++
 		return committed
 	}
 	if !isBare || committed.Message == nil || o.findOriginal(committed.Message).isFor(c) {
 		failf("%s was sent %+v in place of a %s event", c, event, committed.Type)
 	}
-	o.world.counts["private message skipped"]++
+	o.simulation.counts["private message skipped"]++
 	return committed
 }
 
@@ -118,7 +118,7 @@ func (o *messageOracle) checkPrivacy(c *client, message protocol.ServerMessage) 
 func (o *messageOracle) checkClientEffect(c *client, effect clientstate.Effect) {
 	switch effect := effect.(type) {
 	case clientstate.MessagesEnabled:
-		if c.hasMessagesEnabled = true; o.world.now < o.finalizedAt {
+		if c.hasMessagesEnabled = true; o.simulation.now < o.finalizedAt {
 			failf("%s may send messages before the finalization", c)
 		}
 	case clientstate.Attached:
@@ -138,8 +138,8 @@ func (o *messageOracle) checkLossy(c *client, message protocol.Message) {
 		failf("%s received a lossy message of %s twice, or its own", c, sent.sender)
 	}
 	sent.receivers[c] = true
-	o.world.counts["lossy message received"]++
-	for _, event := range o.world.oracle.getRoom(c.claims.Room).events[:c.appliedSequence] {
+	o.simulation.counts["lossy message received"]++
+	for _, event := range o.simulation.oracle.getRoom(c.claims.Room).events[:c.appliedSequence] {
 		if event.Identity == message.From && event.Reason == protocol.CodeBanned {
 			failf("%s received a lossy message of %s after its ban", c, sent.sender)
 		}
@@ -157,7 +157,7 @@ func (o *messageOracle) checkPage(c *client, request historyRequest, page protoc
 	if end == 0 {
 		end = slices.Max(append(slices.Clone(actual), request.knownSequence))
 	}
-	for _, event := range o.world.oracle.getRoom(c.claims.Room).events[query.After:end] {
+	for _, event := range o.simulation.oracle.getRoom(c.claims.Room).events[query.After:end] {
 		if message := event.Message; message != nil && o.findOriginal(message).isFor(c) &&
 			(query.Topic == "" || query.Topic == message.Topic) && (query.Before == 0 || event.Sequence < query.Before) {
 			expected = append(expected, event.Sequence)
@@ -166,9 +166,9 @@ func (o *messageOracle) checkPage(c *client, request historyRequest, page protoc
 	if page.Error != nil || !slices.Equal(actual, expected) {
 		failf("%s read the messages %v and the error %v for %+v, expected %v", c, actual, page.Error, query, expected)
 	}
-	o.world.counts["history page checked"]++
+	o.simulation.counts["history page checked"]++
 	if query.After = page.Next; page.Next != 0 {
-		o.world.schedule(0, func() { c.readHistory(query) })
+		o.simulation.schedule(0, func() { c.readHistory(query) })
 	}
 }
 
@@ -181,5 +181,5 @@ func (o *messageOracle) checkBackendResult(command room.Moderation, result room.
 	if saved := o.sent[command.Message.Data].sequence; saved != result.Sequence {
 		failf("message of the backend has the result %d, but the log has sequence %d", result.Sequence, saved)
 	}
-	o.world.counts["backend message saved"]++
+	o.simulation.counts["backend message saved"]++
 }

@@ -35,108 +35,108 @@ func (c *moderationCall) getEffectiveGrants() *protocol.Grants {
 	return grants
 }
 
-func (w *world) scheduleModeration() {
-	w.repeatWithClient(2*time.Second, w.moderateClient)
+func (sim *simulation) scheduleModeration() {
+	sim.repeatWithClient(2*time.Second, sim.moderateClient)
 }
 
-func (w *world) moderateClient(c *client) {
-	if w.oracle.getRoom(c.claims.Room).state.Instance == 0 {
+func (sim *simulation) moderateClient(c *client) {
+	if sim.oracle.getRoom(c.claims.Room).state.Instance == 0 {
 		return // The API answers not_found.
 	}
 	if c.claims.Kind.IsHidden() {
 		return
 	}
 	kinds := auth.AllGrants().Publish
-	index := w.random.IntN(len(kinds))
+	index := sim.random.IntN(len(kinds))
 	command := room.Moderation{Action: room.ModerationMute, Identity: c.claims.Identity}
-	switch w.random.IntN(10) {
+	switch sim.random.IntN(10) {
 	case 0:
 		command.Action = room.ModerationRemove
 	case 1, 2:
-		command.Action, command.Grants = room.ModerationSetGrants, protocol.Grants{Publish: kinds[index:], Subscribe: w.random.IntN(3) > 0, Send: w.drawSendGrant()}
+		command.Action, command.Grants = room.ModerationSetGrants, protocol.Grants{Publish: kinds[index:], Subscribe: sim.random.IntN(3) > 0, Send: sim.drawSendGrant()}
 	default:
 		command.Kinds = kinds[:index+1]
 	}
-	w.startModeration(c.claims.Room, command)
+	sim.startModeration(c.claims.Room, command)
 }
 
 // closeModeratedRooms ends the restrictions that would keep those rooms in the store.
-func (w *world) closeModeratedRooms() {
-	for _, call := range w.moderationCalls {
-		if !w.wasModerated(call.roomName, "", room.ModerationClose) {
-			w.startModeration(call.roomName, room.Moderation{Action: room.ModerationClose})
+func (sim *simulation) closeModeratedRooms() {
+	for _, call := range sim.moderationCalls {
+		if !sim.wasModerated(call.roomName, "", room.ModerationClose) {
+			sim.startModeration(call.roomName, room.Moderation{Action: room.ModerationClose})
 		}
 	}
 }
 
-func (w *world) wasModerated(roomName, identity string, action room.ModerationAction) bool {
-	return slices.ContainsFunc(w.moderationCalls, func(call *moderationCall) bool {
+func (sim *simulation) wasModerated(roomName, identity string, action room.ModerationAction) bool {
+	return slices.ContainsFunc(sim.moderationCalls, func(call *moderationCall) bool {
 		return call.roomName == roomName && call.Identity == identity && call.Action == action
 	})
 }
 
-func (w *world) startModeration(roomName string, command room.Moderation) {
-	command.IdempotencyKey = fmt.Sprint("key-", len(w.moderationCalls))
+func (sim *simulation) startModeration(roomName string, command room.Moderation) {
+	command.IdempotencyKey = fmt.Sprint("key-", len(sim.moderationCalls))
 	call := &moderationCall{Moderation: command, roomName: roomName}
-	w.logf("moderator sends %+v to %s", command, roomName)
-	w.moderationCalls = append(w.moderationCalls, call)
-	w.sendModeration(call)
+	sim.logf("moderator sends %+v to %s", command, roomName)
+	sim.moderationCalls = append(sim.moderationCalls, call)
+	sim.sendModeration(call)
 }
 
 // sendModeration sends call to the room's owner, and again after a timeout, so that attempts overlap.
-func (w *world) sendModeration(call *moderationCall) {
+func (sim *simulation) sendModeration(call *moderationCall) {
 	if call.isConfirmed {
 		return
 	}
-	w.schedule(w.drawDuration(time.Millisecond, time.Second), func() { w.sendModeration(call) })
-	ownership, _ := w.store.GetOwnership(context.Background(), call.roomName)
+	sim.schedule(sim.drawDuration(time.Millisecond, time.Second), func() { sim.sendModeration(call) })
+	ownership, _ := sim.store.GetOwnership(context.Background(), call.roomName)
 	if ownership.Epoch == 0 {
 		return
 	}
-	n := w.findHost(ownership.Owner.URL).node
+	n := sim.findHost(ownership.Owner.URL).node
 	n.sendToAgent(cluster.ModerateRoom{Room: call.roomName, Moderate: replica.Moderate{Command: call.Moderation, Tag: call}, Revision: ownership.Revision})
 }
 
 func (r *runningRoom) handleModerationReply(reply replica.ModerationReply) {
-	w, call := r.node.world, reply.Tag.(*moderationCall)
+	sim, call := r.node.simulation, reply.Tag.(*moderationCall)
 	if reply.Result.Error != nil {
-		w.counts["moderation: "+string(reply.Result.Error.Code)]++
+		sim.counts["moderation: "+string(reply.Result.Error.Code)]++
 		return
 	}
 	if call.result == nil {
-		call.laterCallIndex = len(w.moderationCalls)
+		call.laterCallIndex = len(sim.moderationCalls)
 	} else if *call.result != reply.Result {
 		failf("%+v had the results %+v and %+v", call.Moderation, *call.result, reply.Result)
 	}
 	if call.Action.CarriesData() {
-		w.messages.checkBackendResult(call.Moderation, reply.Result)
+		sim.messages.checkBackendResult(call.Moderation, reply.Result)
 		call.result, call.isConfirmed = &reply.Result, true
 		return
 	}
 	call.result, r.confirmedSequence = &reply.Result, max(r.confirmedSequence, reply.Result.Sequence)
-	w.oracle.checkTable(r)
+	sim.oracle.checkTable(r)
 	r.confirmModeration(call, reply)
 }
 
 // confirmModeration asks the agent, as the admin API does, whether every replica enforces reply. Otherwise the
 // call is repeated.
 func (r *runningRoom) confirmModeration(call *moderationCall, reply replica.ModerationReply) {
-	w, id := r.node.world, cluster.RoomID{Name: r.id.Room, Epoch: reply.Position.Epoch}
-	history := w.oracle.getRoom(id.Name)
+	sim, id := r.node.simulation, cluster.RoomID{Name: r.id.Room, Epoch: reply.Position.Epoch}
+	history := sim.oracle.getRoom(id.Name)
 	r.node.sendToAgent(cluster.ConfirmRoom{Room: id, Index: reply.Position.Index, Sequence: reply.Result.Sequence, Tag: func(forwardingNodes []string) {
 		if len(forwardingNodes) > 0 {
-			w.counts["moderation: unconfirmed"]++
+			sim.counts["moderation: unconfirmed"]++
 			return
 		}
 		call.isConfirmed, history.confirmedSequence = true, max(history.confirmedSequence, reply.Result.Sequence)
-		w.checkConfirmedRestrictions()
+		sim.checkConfirmedRestrictions()
 	}})
 }
 
 // findModerationDivergence returns nil once every call is confirmed, and has taken effect exactly once.
-func (w *world) findModerationDivergence() error {
+func (sim *simulation) findModerationDivergence() error {
 	var expectedCount uint64
-	for _, call := range w.moderationCalls {
+	for _, call := range sim.moderationCalls {
 		if !call.isConfirmed {
 			return fmt.Errorf("%+v is not confirmed", call.Moderation)
 		}
@@ -144,7 +144,7 @@ func (w *world) findModerationDivergence() error {
 			expectedCount += call.result.SessionCount
 		}
 	}
-	if count := w.counts[moderationEventCount]; uint64(count) != expectedCount {
+	if count := sim.counts[moderationEventCount]; uint64(count) != expectedCount {
 		return fmt.Errorf("logs have %d moderation events, but the results report %d", count, expectedCount)
 	}
 	return nil

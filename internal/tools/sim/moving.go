@@ -23,9 +23,9 @@ const (
 // RunWithMovingTransport is Run for a cluster whose transports move. In a fifth of the seeds, some of the clients or one of
 // the nodes lack that capability.
 func RunWithMovingTransport(seed uint64, trace io.Writer) Result {
-	return runSeed(seed, trace, func(w *world, phase time.Duration) time.Duration {
-		w.moving = &movingSettings{hasOldClients: seed%10 == 1, hasOldNode: seed%10 == 2, moveCounts: map[string]uint32{}}
-		return w.scheduleEvents(phase)
+	return runSeed(seed, trace, func(sim *simulation, phase time.Duration) time.Duration {
+		sim.moving = &movingSettings{hasOldClients: seed%10 == 1, hasOldNode: seed%10 == 2, moveCounts: map[string]uint32{}}
+		return sim.scheduleEvents(phase)
 	})
 }
 
@@ -40,7 +40,7 @@ func (m *movingSettings) includesClient(index int) bool {
 }
 
 func (m *movingSettings) includesNode(n *node) bool {
-	return m != nil && (!m.hasOldNode || n.host != n.world.hosts[1])
+	return m != nil && (!m.hasOldNode || n.host != n.simulation.hosts[1])
 }
 
 // roomMirror is the part of a replica's engine that concerns the moving transport.
@@ -61,8 +61,8 @@ type standbyPath struct {
 }
 
 func (r *runningRoom) startMirror() {
-	w := r.node.world
-	if !w.moving.includesNode(r.node) {
+	sim := r.node.simulation
+	if !sim.moving.includesNode(r.node) {
 		return
 	}
 	r.node.startTicker(mirrorInterval, func() bool {
@@ -70,16 +70,16 @@ func (r *runningRoom) startMirror() {
 			r.sendMirror()
 			r.requestGrants()
 		}
-		r.forfeitTransports()
+		r.reportContinuedTransports()
 		return !r.stopped
 	})
 }
 
 func (r *runningRoom) sendMirror() {
-	w, epoch := r.node.world, r.report.Position.Epoch
-	for _, host := range w.hosts {
+	sim, epoch := r.node.simulation, r.report.Position.Epoch
+	for _, host := range sim.hosts {
 		standby := host.node.findRoom(r.id.Room)
-		if standby == nil || standby == r || standby.stopped || standby.report.Position.Epoch != epoch || !w.moving.includesNode(host.node) ||
+		if standby == nil || standby == r || standby.stopped || standby.report.Position.Epoch != epoch || !sim.moving.includesNode(host.node) ||
 			!host.isRunning() || r.node.host.isPartitionedFrom(host) {
 			continue
 		}
@@ -94,7 +94,7 @@ func (r *runningRoom) sendMirror() {
 				})
 			}
 		}
-		w.schedule(w.drawDuration(0, maxMirrorDelay), func() { standby.node.execute(func() { standby.receiveMirror(inheritables) }) })
+		sim.schedule(sim.drawDuration(0, maxMirrorDelay), func() { standby.node.execute(func() { standby.receiveMirror(inheritables) }) })
 	}
 }
 
@@ -110,7 +110,7 @@ func (r *runningRoom) receiveMirror(inheritables []table.Inheritable) {
 
 // requestGrants asks for a claim after a standby's death, and now and then for a new SSRC and a vote.
 func (r *runningRoom) requestGrants() {
-	w, m := r.node.world, &r.mirror
+	sim, m := r.node.simulation, &r.mirror
 	if m.standby != nil && m.standby.node.dead {
 		m.standby, m.lostEpoch = nil, m.epoch
 	}
@@ -119,10 +119,10 @@ func (r *runningRoom) requestGrants() {
 		if entry.Inherits != 0 && entry.Vote == 0 {
 			request.Ballot = 2*entry.MoveCount + 1
 		} else if entry.Vote != 0 {
-			w.counts["vote checked"]++
+			sim.counts["vote checked"]++
 		}
-		if len(entry.Downlinks) > 0 && w.oracle.mayChangePresence && !w.quiet && w.random.IntN(50) == 0 {
-			w.counts["new SSRC requested"]++
+		if len(entry.Downlinks) > 0 && sim.oracle.mayChangePresence && !sim.quiet && sim.random.IntN(50) == 0 {
+			sim.counts["new SSRC requested"]++
 			request.SSRCs = []uint32{entry.Downlinks[0].SSRC}
 		}
 		if entry.MayMove && (request.NeedsClaim || request.Ballot != 0 || request.SSRCs != nil) {
@@ -131,15 +131,15 @@ func (r *runningRoom) requestGrants() {
 	}
 }
 
-// forfeitTransports reports the transports of a deactivated replica that another one has continued.
-func (r *runningRoom) forfeitTransports() {
-	w := r.node.world
+// reportContinuedTransports reports the transports of a deactivated replica that another one has continued.
+func (r *runningRoom) reportContinuedTransports() {
+	sim := r.node.simulation
 	if r.table.Activation != (table.Activation{}) {
-		r.mirror.activeAt = w.now
+		r.mirror.activeAt = sim.now
 	}
 	for _, entry := range r.table.Transports {
-		if w.now-r.mirror.activeAt >= time.Second && !entry.IsPassive && entry.MayMove && w.moving.moveCounts[entry.LocalUfrag] > entry.MoveCount {
-			w.counts["transport forfeited"]++
+		if sim.now-r.mirror.activeAt >= time.Second && !entry.IsPassive && entry.MayMove && sim.moving.moveCounts[entry.LocalUfrag] > entry.MoveCount {
+			sim.counts["transport forfeited"]++
 			r.deliver(replica.GrantRequest{TransportID: entry.ID, HasFailed: true})
 		}
 	}
@@ -152,7 +152,7 @@ func (r *runningRoom) checkMovedTable(next table.Table) {
 		if entry.IsPassive && len(entry.Uplinks)+len(entry.Downlinks) > 0 {
 			failf("passive transport %d of %s has streams", entry.ID, r.node.self.Incarnation)
 		}
-		if moving := r.node.world.moving; entry.MoveCount > 0 && !entry.IsPassive {
+		if moving := r.node.simulation.moving; entry.MoveCount > 0 && !entry.IsPassive {
 			moving.moveCounts[entry.LocalUfrag] = max(moving.moveCounts[entry.LocalUfrag], entry.MoveCount)
 		}
 		if index < 0 || !entry.MayMove || r.table.Transports[index].IsPassive {
@@ -175,8 +175,8 @@ func (c *client) executeMoveEffect(effect clientstate.Effect) {
 			path.standby = standbyPath{CheckStandbyPath: effect}
 		}
 	case clientstate.MoveTransport:
-		c.world.logf("%s moves transport %d to %s", c, effect.TransportID, effect.Node.Name)
-		c.world.counts["transport moved"]++
+		c.simulation.logf("%s moves transport %d to %s", c, effect.TransportID, effect.Node.Name)
+		c.simulation.counts["transport moved"]++
 		path := c.findPath(effect.TransportID)
 		path.Node, path.Remote.Candidates, path.standby = effect.Node, effect.Candidates, standbyPath{}
 	}
@@ -190,11 +190,11 @@ func (c *client) appendStandbyChange(inputs []clientstate.Input, path *mediaPath
 	}
 	probe := *path
 	probe.Node, probe.Remote.Candidates = s.Node, s.Candidates
-	host, isAnswered := c.world.hosts[simenv.GetNodeIndex(s.Candidates[0])], false
+	host, isAnswered := c.simulation.hosts[simenv.GetNodeIndex(s.Candidates[0])], false
 	if running := host.node.findRoom(c.claims.Room); running != nil && host.isRunning() && c.findMediaRoute(&probe, host) != nil {
 		index := slices.IndexFunc(running.table.Transports, path.matchesEntry)
 		if isAnswered = index >= 0; isAnswered && !running.table.Transports[index].IsPassive && running.table.Transports[index].Inherits != 0 && c.index%2 == 0 {
-			c.world.counts["transport moved by its media"]++
+			c.simulation.counts["transport moved by its media"]++
 			*path = probe
 			path.standby = standbyPath{}
 			return append(inputs, clientstate.TransportMoved{TransportID: path.TransportID, URL: path.Node.URL})
@@ -210,7 +210,7 @@ func (c *client) appendStandbyChange(inputs []clientstate.Input, path *mediaPath
 // findSuccessor returns the standby that has inherited path before its client has noticed. It asks for what the client sends meanwhile.
 func (c *client) findSuccessor(path *mediaPath) (*runningRoom, *table.Transport) {
 	if len(path.standby.Candidates) > 0 {
-		if running := c.world.findHost(path.standby.Node.URL).node.findRoom(c.claims.Room); running != nil {
+		if running := c.simulation.findHost(path.standby.Node.URL).node.findRoom(c.claims.Room); running != nil {
 			if entry := path.findEntry(running.table); entry != nil && entry.Inherits != 0 {
 				return running, entry
 			}

@@ -22,14 +22,14 @@ var sdpPattern = regexp.MustCompile(`,"sdp":"[^"]*"`)
 // pipe is one direction of a TCP connection: what it carries arrives late and in order, and waits
 // while the path is blocked.
 type pipe struct {
-	world      *world
+	simulation *simulation
 	maxLatency time.Duration
 	// delay is added to the latency, for the distance between regions.
 	delay     time.Duration
 	isBlocked func() bool
-	// severed drops everything, as after a change of address.
-	severed bool
-	queue   []func()
+	// isBlackholed drops everything, as after a change of address.
+	isBlackholed bool
+	queue        []func()
 	// dueCount is how many of the queued deliveries have traveled long enough.
 	dueCount int
 	stalled  bool
@@ -37,7 +37,7 @@ type pipe struct {
 
 func (p *pipe) send(deliver func()) {
 	p.queue = append(p.queue, deliver)
-	p.world.schedule(p.delay+p.world.drawDuration(p.maxLatency/2, p.maxLatency), func() {
+	p.simulation.schedule(p.delay+p.simulation.drawDuration(p.maxLatency/2, p.maxLatency), func() {
 		if p.dueCount++; !p.stalled {
 			p.flush()
 		}
@@ -45,11 +45,11 @@ func (p *pipe) send(deliver func()) {
 }
 
 func (p *pipe) flush() {
-	if p.stalled = !p.severed && p.isBlocked(); p.stalled {
-		p.world.schedule(retransmissionTimeout, p.flush)
+	if p.stalled = !p.isBlackholed && p.isBlocked(); p.stalled {
+		p.simulation.schedule(retransmissionTimeout, p.flush)
 		return
 	}
-	for ; p.dueCount > 0 && !p.severed; p.dueCount-- {
+	for ; p.dueCount > 0 && !p.isBlackholed; p.dueCount-- {
 		deliver := p.queue[0]
 		p.queue = p.queue[1:]
 		deliver()
@@ -73,8 +73,8 @@ type connection struct {
 }
 
 func (c *client) dialHost(generation uint64, target *host) *connection {
-	path := pipe{world: c.world, maxLatency: c.latency, isBlocked: func() bool { return !c.canSignal(target) }}
-	path.delay = c.world.regions.getDelay(getRoomRegion(c.claims.Room), target.region)
+	path := pipe{simulation: c.simulation, maxLatency: c.latency, isBlocked: func() bool { return !c.canSignal(target) }}
+	path.delay = c.simulation.regions.getDelay(getRoomRegion(c.claims.Room), target.region)
 	conn := &connection{client: c, generation: generation, up: path, down: path}
 	conn.up.send(func() {
 		if conn.node = target.node; conn.node.dead {
@@ -112,7 +112,7 @@ func (conn *connection) sendToClient(message protocol.ServerMessage) {
 		return
 	}
 	conn.logMessage(conn.node.self.Incarnation+" sends", message, message.Heartbeat != nil)
-	conn.client.world.oracle.checkServerMessage(conn, message)
+	conn.client.simulation.oracle.checkServerMessage(conn, message)
 	conn.deliverToClient(clientstate.Received{Generation: conn.generation, Message: message})
 	if message.IsLast() {
 		conn.closeAtServer()
@@ -131,8 +131,8 @@ func (conn *connection) closeAtClient() {
 }
 
 func (conn *connection) logMessage(label string, message any, isPeriodic bool) {
-	if w := conn.client.world; w.trace != nil && !isPeriodic {
+	if sim := conn.client.simulation; sim.trace != nil && !isPeriodic {
 		text, _ := json.Marshal(message)
-		w.logf("%s #%d: %s %s", conn.client, conn.generation, label, sdpPattern.ReplaceAll(text, nil))
+		sim.logf("%s #%d: %s %s", conn.client, conn.generation, label, sdpPattern.ReplaceAll(text, nil))
 	}
 }

@@ -22,7 +22,7 @@ const nodeCapacity = 1_000_000
 
 // host is a machine on which nodes run, one after another.
 type host struct {
-	world        *world
+	simulation   *simulation
 	name         string
 	url          string
 	node         *node // the latest, which may be dead
@@ -41,17 +41,17 @@ type host struct {
 	storeReplyLosses faultCount
 }
 
-func newHost(w *world, index int) *host {
+func newHost(sim *simulation, index int) *host {
 	name := fmt.Sprint("node-", index)
 	region := 0
-	if count := w.regions.nodesPerRegion; count > 0 {
+	if count := sim.regions.nodesPerRegion; count > 0 {
 		region = index / count
 	}
-	return &host{world: w, region: region, name: name, url: "ws://" + name, mediaAddress: simenv.GetMediaAddress(index), pairPartitions: map[*host]*faultCount{}}
+	return &host{simulation: sim, region: region, name: name, url: "ws://" + name, mediaAddress: simenv.GetMediaAddress(index), pairPartitions: map[*host]*faultCount{}}
 }
 
-func (w *world) findHost(url string) *host {
-	for _, host := range w.hosts {
+func (sim *simulation) findHost(url string) *host {
+	for _, host := range sim.hosts {
 		if host.url == url {
 			return host
 		}
@@ -99,27 +99,27 @@ type node struct {
 }
 
 func (h *host) startNode() {
-	w := h.world
+	sim := h.simulation
 	if h.node != nil && !h.node.dead {
 		return
 	}
-	if w.now < h.restartsAt {
-		w.schedule(h.restartsAt-w.now, h.startNode)
+	if sim.now < h.restartsAt {
+		sim.schedule(h.restartsAt-sim.now, h.startNode)
 		return
 	}
 	h.startCount++
 	self := store.Node{Node: protocol.Node{Name: h.name, Incarnation: fmt.Sprint(h.name, ".", h.startCount), URL: h.url}, PeerURL: h.url}
 	n := &node{
-		process: newProcess(w), host: h, self: self,
+		process: newProcess(sim), host: h, self: self,
 		agent: cluster.New(cluster.Config{
-			Node: self, Region: w.regions.formatRegion(h.region), Capacity: nodeCapacity, ResumeWindow: resumeWindow, MediaAddresses: []netip.AddrPort{h.mediaAddress},
+			Node: self, Region: sim.regions.formatRegion(h.region), Capacity: nodeCapacity, ResumeWindow: resumeWindow, MediaAddresses: []netip.AddrPort{h.mediaAddress},
 		}),
 	}
-	n.watch = pipe{world: w, delay: w.regions.getStoreDelay(h.region), maxLatency: clusterLatency, isBlocked: func() bool { return w.store.isUnreachable(n) || h.watchStalls > 0 }}
+	n.watch = pipe{simulation: sim, delay: sim.regions.getStoreDelay(h.region), maxLatency: clusterLatency, isBlocked: func() bool { return sim.store.isUnreachable(n) || h.watchStalls > 0 }}
 	h.node = n
-	w.logf("%s starts", self.Incarnation)
+	sim.logf("%s starts", self.Incarnation)
 	n.startMonitor()
-	n.sendWatchUpdate(w.store.ListRecords())
+	n.sendWatchUpdate(sim.store.ListRecords())
 	n.startTicker(simenv.WatchProgressInterval, func() bool {
 		n.sendWatchProgress()
 		return true
@@ -135,22 +135,22 @@ func (n *node) exit() {
 	if n.dead {
 		return
 	}
-	n.world.logf("%s exits", n.self.Incarnation)
-	n.dead, n.watch.severed = true, true
+	n.simulation.logf("%s exits", n.self.Incarnation)
+	n.dead, n.watch.isBlackholed = true, true
 	for _, conn := range n.connections {
 		if conn.closeAtServer(); conn.far != nil {
 			conn.far.closeAtClient()
 		}
 	}
-	if n.world.restartsImmediately {
-		n.world.schedule(0, n.host.startNode)
+	if n.simulation.restartsImmediately {
+		n.simulation.schedule(0, n.host.startNode)
 	} else {
-		n.world.schedule(n.world.drawFaultDuration(), n.host.startNode)
+		n.simulation.schedule(n.simulation.drawFaultDuration(), n.host.startNode)
 	}
 }
 
 func (n *node) sendToAgent(input cluster.Input) {
-	n.world.schedule(0, func() { n.execute(func() { n.stepAgent(input) }) })
+	n.simulation.schedule(0, func() { n.execute(func() { n.stepAgent(input) }) })
 }
 
 func (n *node) stepAgent(inputs ...cluster.Input) {
@@ -168,8 +168,8 @@ func (n *node) stepAgent(inputs ...cluster.Input) {
 func (n *node) executeAgentEffect(effect cluster.Effect) {
 	switch effect := effect.(type) {
 	case cluster.RoomClaimed:
-		n.world.logf("%s claims %v: %s", n.self.Incarnation, effect.Room, effect.Reason)
-		n.world.counts["claim: "+string(effect.Reason)]++
+		n.simulation.logf("%s claims %v: %s", n.self.Incarnation, effect.Room, effect.Reason)
+		n.simulation.counts["claim: "+string(effect.Reason)]++
 	case cluster.RegionsChanged:
 	case cluster.StartReplica:
 		n.startReplica(effect.Replica)
@@ -187,7 +187,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.SendProbe:
 		n.callPeer(effect.Target, effect.Probe, func(outcome cluster.ProbeOutcome) {
 			result := cluster.ProbeResult{Incarnation: effect.Target.Incarnation, Outcome: outcome}
-			if peer := n.world.findHost(effect.Target.PeerURL).node; outcome == cluster.ProbeAlive {
+			if peer := n.simulation.findHost(effect.Target.PeerURL).node; outcome == cluster.ProbeAlive {
 				result.Reply = new(peer.reachability.AnswerProbe(peer.readClock(), effect.Probe.ListSessions()))
 			}
 			n.sendToAgent(result)
@@ -206,7 +206,7 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 		effect.Tag.(func([]string))(effect.ForwardingNodes)
 	case cluster.SendCommandResult:
 		if errors.Is(effect.Err, cluster.ErrStaleCommand) {
-			n.world.counts["moderation: stale attempt refused"]++
+			n.simulation.counts["moderation: stale attempt refused"]++
 		}
 	case cluster.PermitForwarding:
 		n.permitDeadline = effect.Deadline
@@ -216,10 +216,10 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 	case cluster.SendWaitingReport:
 		n.callPeer(effect.Target, effect.Report, func(cluster.ProbeOutcome) {})
 	case cluster.SendHandover:
-		n.world.counts["handover requested: "+string(effect.Handover.Reason)]++
+		n.simulation.counts["handover requested: "+string(effect.Handover.Reason)]++
 		n.callPeer(effect.Target, effect.Handover, func(cluster.ProbeOutcome) {})
 	default:
-		n.world.store.call(n, func(target store.Store) func() {
+		n.simulation.store.call(n, func(target store.Store) func() {
 			result, _ := storecall.Execute(context.Background(), target, effect)
 			return func() {
 				if result != nil {
@@ -232,16 +232,16 @@ func (n *node) executeAgentEffect(effect cluster.Effect) {
 
 // callPeer delivers input to whatever runs at the address of target, and reports the outcome once.
 func (n *node) callPeer(target store.Node, input cluster.Input, report func(cluster.ProbeOutcome)) {
-	w, targetHost, reported := n.world, n.world.findHost(target.PeerURL), false
+	sim, targetHost, reported := n.simulation, n.simulation.findHost(target.PeerURL), false
 	reportOnce := func(outcome cluster.ProbeOutcome) {
 		if !reported {
 			reported = true
 			report(outcome)
 		}
 	}
-	w.schedule(cluster.ProbeTimeout, func() { reportOnce(cluster.ProbeSilent) })
+	sim.schedule(cluster.ProbeTimeout, func() { reportOnce(cluster.ProbeSilent) })
 	// The reply takes no time, so the request takes the whole round trip.
-	path := pipe{world: w, delay: 2 * w.regions.getDelay(n.host.region, targetHost.region), maxLatency: clusterLatency, isBlocked: func() bool {
+	path := pipe{simulation: sim, delay: 2 * sim.regions.getDelay(n.host.region, targetHost.region), maxLatency: clusterLatency, isBlocked: func() bool {
 		return n.host.isPartitionedFrom(targetHost)
 	}}
 	path.send(func() {

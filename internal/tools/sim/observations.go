@@ -49,12 +49,12 @@ type observedRequest struct {
 
 // observeReachability measures how long the client is away. The cluster's own downtime does not count.
 func (c *client) observeReachability() {
-	w := c.world
-	anyRunning := slices.ContainsFunc(w.hosts, (*host).isRunning)
-	reachesCluster := slices.ContainsFunc(w.hosts, func(h *host) bool {
+	sim := c.simulation
+	anyRunning := slices.ContainsFunc(sim.hosts, (*host).isRunning)
+	reachesCluster := slices.ContainsFunc(sim.hosts, func(h *host) bool {
 		return h.isRunning() && c.canReach(h) && h.storePartitions == 0 && h.node.hasDirectory
 	})
-	blocked := slices.ContainsFunc(w.hosts, func(h *host) bool { return !c.canReach(h) })
+	blocked := slices.ContainsFunc(sim.hosts, func(h *host) bool { return !c.canReach(h) })
 	if c.pauses > 0 && !c.hasMediaAtOwner() {
 		reachesCluster, blocked = false, true
 	}
@@ -76,26 +76,26 @@ func (c *client) observeReachability() {
 	c.longestLeaveDeliverable = max(c.longestLeaveDeliverable, c.leaveDeliverableFor)
 	c.advanceCollisionTimer()
 	if c.endReason == "" || !c.dead {
-		w.schedule(reachabilityInterval, c.observeReachability)
+		sim.schedule(reachabilityInterval, c.observeReachability)
 	}
 }
 
 // canReachCommittingNode reports whether the client reaches its room's owner and that has the store or, if there is no
 // such owner, a node that can claim the room.
 func (c *client) canReachCommittingNode() bool {
-	w := c.world
+	sim := c.simulation
 	canCommit := func(h *host) bool {
-		return h.isRunning() && !w.store.isUnreachable(h.node) && w.store.flakyFaults+h.storeReplyLosses == 0
+		return h.isRunning() && !sim.store.isUnreachable(h.node) && sim.store.flakyFaults+h.storeReplyLosses == 0
 	}
 	if c.dead || c.pauses > 0 {
 		return false
 	}
-	if ownership, _ := w.store.GetOwnership(context.Background(), c.claims.Room); ownership.Epoch != 0 {
-		if owner := w.findHost(ownership.Owner.URL); owner.node.self == ownership.Owner && canCommit(owner) {
+	if ownership, _ := sim.store.GetOwnership(context.Background(), c.claims.Room); ownership.Epoch != 0 {
+		if owner := sim.findHost(ownership.Owner.URL); owner.node.self == ownership.Owner && canCommit(owner) {
 			return c.canSignal(owner)
 		}
 	}
-	return slices.ContainsFunc(w.hosts, func(h *host) bool {
+	return slices.ContainsFunc(sim.hosts, func(h *host) bool {
 		// A node needs its watch to start, and to read the other nodes' records.
 		return canCommit(h) && c.canSignal(h) && h.watchStalls == 0 && !h.node.agent.Status().Draining
 	})
@@ -104,8 +104,8 @@ func (c *client) canReachCommittingNode() bool {
 func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 	history := o.getRoom(c.claims.Room)
 	c.checkCollision(effect)
-	if o.world.messages != nil {
-		o.world.messages.checkClientEffect(c, effect)
+	if o.simulation.messages != nil {
+		o.simulation.messages.checkClientEffect(c, effect)
 	}
 	switch effect := effect.(type) {
 	case clientstate.Attached:
@@ -115,7 +115,7 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 		if c.attachedEpoch == 0 {
 			c.appliedSequence = effect.Welcome.Sequence
 		} else {
-			o.world.counts["resume"]++
+			o.simulation.counts["resume"]++
 		}
 		c.attachedEpoch, history.seenEpoch = effect.Epoch, max(history.seenEpoch, effect.Epoch)
 	case clientstate.Applied:
@@ -123,7 +123,7 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 			failf("%s applied event %d, expected %d", c, effect.Event.Sequence, c.appliedSequence)
 		}
 	case clientstate.Requested:
-		c.requests[effect.Request.ID] = &observedRequest{Request: effect.Request, requestedAt: o.world.now, appliedAtRequest: c.appliedSequence}
+		c.requests[effect.Request.ID] = &observedRequest{Request: effect.Request, requestedAt: o.simulation.now, appliedAtRequest: c.appliedSequence}
 	case clientstate.Send:
 		o.recordSend(c, effect.Message)
 	case clientstate.Completed:
@@ -133,7 +133,7 @@ func (o *oracle) checkClientEffect(c *client, effect clientstate.Effect) {
 		}
 		request.completed = true
 		if err := effect.Outcome.Error; err != nil {
-			o.world.counts["rejected: "+string(err.Code)]++
+			o.simulation.counts["rejected: "+string(err.Code)]++
 			if request.Track != nil && err.Code == protocol.CodePermissionDenied {
 				c.forgetDeniedTrack(request.Track.ID, err.Message)
 			} else if request.Track != nil && err.Code == protocol.CodeRateLimited {
@@ -167,15 +167,15 @@ func (o *oracle) checkEndReason(c *client, reason *protocol.Error) {
 	case reason.Code == protocol.CodeSessionNotFound && c.endReason != "":
 	case reason.Code == protocol.CodeSessionLeft && c.leaving && c.attachedEpoch == 0 && (!c.joined || c.endReason != ""):
 	case reason.Code == protocol.CodeLeaveTimeout && c.leaving:
-		o.world.counts["leave timed out"]++
+		o.simulation.counts["leave timed out"]++
 		if c.longestLeaveDeliverable >= maxLeaveTime {
 			failf("leave of %s timed out, although it reached a node that could commit it for %s", c, c.longestLeaveDeliverable)
 		}
 	case reason.Code == protocol.CodeTokenExpired && !c.joined:
 	case (reason.Code == protocol.CodeRoomEmpty || reason.Code == protocol.CodeRecorderPresent) && c.claims.Kind.IsHidden() && !c.joined:
-		o.world.counts["refused: "+string(reason.Code)]++
-	case reason.Code == protocol.CodeTokenRevoked && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationRemove):
-	case reason.Code == protocol.CodeBanned && o.world.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationBan):
+		o.simulation.counts["refused: "+string(reason.Code)]++
+	case reason.Code == protocol.CodeTokenRevoked && o.simulation.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationRemove):
+	case reason.Code == protocol.CodeBanned && o.simulation.wasModerated(c.claims.Room, c.claims.Identity, room.ModerationBan):
 	default:
 		failf("%s was ended with %v, but the log has %q", c, reason, c.endReason)
 	}

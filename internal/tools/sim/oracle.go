@@ -14,7 +14,7 @@ import (
 
 // oracle knows what has committed, and checks every commit and every message of a node against it.
 type oracle struct {
-	world        *world
+	simulation   *simulation
 	rooms        map[string]*roomHistory
 	lastFaultEnd time.Duration
 	// mayChangePresence is set by the first fault that does more than cause a wrong activation.
@@ -49,13 +49,13 @@ func (o *oracle) getRoom(name string) *roomHistory {
 }
 
 func (o *oracle) recordCommit(commit store.Commit) {
-	log, _ := o.world.store.ReadLog(context.Background(), commit.Room)
+	log, _ := o.simulation.store.ReadLog(context.Background(), commit.Room)
 	restored, err := room.Restore(log)
 	if err != nil {
 		failf("log of %s does not restore after batch %d: %v", commit.Room, commit.NextIndex, err)
 	}
 	if commit.TrimBelow > 1 {
-		o.world.counts["log trimmed"]++
+		o.simulation.counts["log trimmed"]++
 	}
 	history := o.getRoom(commit.Room)
 	if restored.State.Instance != history.state.Instance {
@@ -65,7 +65,7 @@ func (o *oracle) recordCommit(commit store.Commit) {
 		history.events, history.restrictions = nil, nil
 	}
 	history.state = restored.State
-	ownership, _ := o.world.store.GetOwnership(context.Background(), commit.Room)
+	ownership, _ := o.simulation.store.GetOwnership(context.Background(), commit.Room)
 	for _, event := range restored.Events {
 		if event.Sequence <= uint64(len(history.events)) {
 			continue
@@ -76,12 +76,12 @@ func (o *oracle) recordCommit(commit store.Commit) {
 		history.events = append(history.events, event)
 		o.checkNewEvent(history, event)
 	}
-	o.world.messages.getAttributeOracle().checkState(commit.Room, history)
+	o.simulation.messages.getAttributeOracle().checkState(commit.Room, history)
 }
 
 func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	if event.Participant != nil {
-		joiner := o.world.clients[slices.IndexFunc(o.world.clients, func(c *client) bool {
+		joiner := o.simulation.clients[slices.IndexFunc(o.simulation.clients, func(c *client) bool {
 			return c.secretHash.DeriveSessionID() == event.Participant.SessionID
 		})]
 		if joiner.joined {
@@ -98,10 +98,10 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 		o.adoptStoredGrants(history, joiner, event)
 	}
 	if event.Message != nil {
-		o.world.messages.checkCommitted(history, event)
+		o.simulation.messages.checkCommitted(history, event)
 	}
 	if event.Attributes != nil {
-		o.world.messages.attributes.checkCommitted(history, event)
+		o.simulation.messages.attributes.checkCommitted(history, event)
 	}
 	if event.Type == protocol.EventGroups {
 		history.recordAssignment(event)
@@ -109,7 +109,7 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	if event.Reason == protocol.CodeRoomEmpty {
 		o.checkEmptyRoom(history, event)
 	}
-	history.trackChangedAt[event.TrackID] = o.world.now
+	history.trackChangedAt[event.TrackID] = o.simulation.now
 	c := history.clients[event.Identity]
 	o.updateRestrictions(history, c, event)
 	if event.RequestID != 0 {
@@ -126,11 +126,11 @@ func (o *oracle) checkNewEvent(history *roomHistory, event protocol.Event) {
 	}
 	if event.Type == protocol.EventLeft {
 		c.endReason = event.Reason
-		o.world.counts["left: "+string(event.Reason)]++
+		o.simulation.counts["left: "+string(event.Reason)]++
 		wasRequested := event.Reason == protocol.CodeSessionLeft || event.Reason == protocol.CodeRoomEmpty ||
-			event.Reason == protocol.CodeSessionRemoved && o.world.wasModerated(c.claims.Room, event.Identity, room.ModerationRemove) ||
-			event.Reason == protocol.CodeBanned && o.world.wasModerated(c.claims.Room, event.Identity, room.ModerationBan) ||
-			event.Reason == protocol.CodeRoomClosed && o.world.wasModerated(c.claims.Room, "", room.ModerationClose)
+			event.Reason == protocol.CodeSessionRemoved && o.simulation.wasModerated(c.claims.Room, event.Identity, room.ModerationRemove) ||
+			event.Reason == protocol.CodeBanned && o.simulation.wasModerated(c.claims.Room, event.Identity, room.ModerationBan) ||
+			event.Reason == protocol.CodeRoomClosed && o.simulation.wasModerated(c.claims.Room, "", room.ModerationClose)
 		if !wasRequested && c.longestAbsence < resumeWindow {
 			failf("%s was removed (%s) without having been away for %s", c, event.Reason, resumeWindow)
 		}
@@ -147,12 +147,12 @@ func (o *oracle) checkServerMessage(conn *connection, message protocol.ServerMes
 	if message.Epoch == 0 && (message.Events != nil || message.Outcome != nil || message.Error != nil && message.Error.IsFinal() && conn.room != nil) {
 		failf("%s sent %+v without owning the room", sender, message)
 	}
-	o.world.messages.checkPrivacy(c, message)
+	o.simulation.messages.checkPrivacy(c, message)
 	if message.Epoch < history.state.Instance {
 		return // The sender owned an instance that has been deleted.
 	}
 	for _, event := range message.Events {
-		history.checkCommitted(o.world.messages.restoreSkipped(history, c, event))
+		history.checkCommitted(o.simulation.messages.restoreSkipped(history, c, event))
 	}
 	if outcome := message.Outcome; outcome != nil && (outcome.Error == nil || outcome.Error.IsFinal()) {
 		request := c.requests[outcome.RequestID]

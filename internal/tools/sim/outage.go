@@ -16,27 +16,27 @@ const (
 
 // scheduleFailureInOutage kills or pauses an owner while the store is down. Every stream must come back before
 // the store does, and each room must then go to the replica that carries it. It returns the duration of the run.
-func (w *world) scheduleFailureInOutage() time.Duration {
-	w.schedule(outageStart, func() {
-		w.oracle.lastFaultEnd, w.oracle.mayChangePresence = w.now+outageDuration, true
-		w.applyFault(&w.store.outages, outageDuration)
+func (sim *simulation) scheduleFailureInOutage() time.Duration {
+	sim.schedule(outageStart, func() {
+		sim.oracle.lastFaultEnd, sim.oracle.mayChangePresence = sim.now+outageDuration, true
+		sim.applyFault(&sim.store.outages, outageDuration)
 	})
-	w.schedule(outageStart+w.drawDuration(time.Second, 2*time.Second), func() {
-		flows, failed := w.listDeliveredFlows(), w.findHost(w.clients[0].selection.URL).node
-		if !w.canDetectSilence() || w.random.IntN(2) == 0 {
+	sim.schedule(outageStart+sim.drawDuration(time.Second, 2*time.Second), func() {
+		flows, failed := sim.listDeliveredFlows(), sim.findHost(sim.clients[0].selection.URL).node
+		if !sim.canDetectSilence() || sim.random.IntN(2) == 0 {
 			failed.exit()
 		} else {
 			failed.pause(2 * outageDuration)
 		}
-		w.schedule(outageRestoreTimeout, func() { w.checkRestoredFlows(flows) })
+		sim.schedule(outageRestoreTimeout, func() { sim.checkRestoredFlows(flows) })
 	})
 	return outageStart + 3*outageDuration
 }
 
 // listDeliveredFlows omits the tracks that are being unpublished.
-func (w *world) listDeliveredFlows() (flows []flow) {
-	for _, subscriber := range w.clients {
-		for _, publisher := range w.clients {
+func (sim *simulation) listDeliveredFlows() (flows []flow) {
+	for _, subscriber := range sim.clients {
+		for _, publisher := range sim.clients {
 			for _, trackID := range publisher.trackIDs {
 				if key := (flow{subscriber, trackID}); publisher.isDelivered(key) {
 					flows = append(flows, key)
@@ -48,31 +48,31 @@ func (w *world) listDeliveredFlows() (flows []flow) {
 }
 
 // requireFlows checks those of expected whose tracks are still published.
-func (w *world) requireFlows(expected []flow) {
-	delivered := w.listDeliveredFlows()
+func (sim *simulation) requireFlows(expected []flow) {
+	delivered := sim.listDeliveredFlows()
 	for _, key := range expected {
-		isPublished := slices.ContainsFunc(w.clients, func(c *client) bool { return slices.Contains(c.trackIDs, key.trackID) })
+		isPublished := slices.ContainsFunc(sim.clients, func(c *client) bool { return slices.Contains(c.trackIDs, key.trackID) })
 		if isPublished && !slices.Contains(delivered, key) {
 			failf("%s has not received %s for %s in a store outage", key.subscriber, key.trackID, outageRestoreTimeout)
 		}
-		w.counts["stream restored in a store outage"]++
+		sim.counts["stream restored in a store outage"]++
 	}
 }
 
-func (w *world) checkRestoredFlows(expected []flow) {
-	w.requireFlows(expected)
-	c := w.clients[0]
+func (sim *simulation) checkRestoredFlows(expected []flow) {
+	sim.requireFlows(expected)
+	c := sim.clients[0]
 	activeURL := c.selection.URL
-	w.schedule(outageStart+outageDuration+2*time.Second-w.now, func() {
-		if ownership, _ := w.store.GetOwnership(context.Background(), c.claims.Room); ownership.Owner.URL != activeURL {
+	sim.schedule(outageStart+outageDuration+2*time.Second-sim.now, func() {
+		if ownership, _ := sim.store.GetOwnership(context.Background(), c.claims.Room); ownership.Owner.URL != activeURL {
 			failf("%s went to %s after the outage, expected %s", c.claims.Room, ownership.Owner.URL, activeURL)
 		}
 	})
 }
 
-// canDetectSilence reports whether every room has a witness of its owner's silence: a third node, or a linked client.
-func (w *world) canDetectSilence() bool {
-	return len(w.hosts) > 2 && !w.blocksHeartbeats || !slices.ContainsFunc(w.clients, func(c *client) bool {
-		return !slices.ContainsFunc(w.clients, func(other *client) bool { return other.claims.Room == c.claims.Room && !other.hasNoStandby })
+// canDetectSilence reports whether every room has a second observer of its owner's silence: a third node, or a linked client.
+func (sim *simulation) canDetectSilence() bool {
+	return len(sim.hosts) > 2 && !sim.blocksHeartbeats || !slices.ContainsFunc(sim.clients, func(c *client) bool {
+		return !slices.ContainsFunc(sim.clients, func(other *client) bool { return other.claims.Room == c.claims.Room && !other.hasNoStandby })
 	})
 }

@@ -22,7 +22,7 @@ const (
 
 // overlap is the state of a run with overlapping faults.
 type overlap struct {
-	*world
+	*simulation
 	faultyHosts []*host
 	// history names the faults, and lastChangeAt is when the last one started, or a client's outage ended.
 	history      []string
@@ -46,7 +46,7 @@ func newServiceGaps(service string) serviceGaps {
 
 // recordSample counts a gap only from notBefore on.
 func (g *serviceGaps) recordSample(c *client, isServed bool, notBefore time.Duration) {
-	if now := c.world.now; isServed {
+	if now := c.simulation.now; isServed {
 		g.servedAt[c] = now
 	} else if gap := now - max(g.servedAt[c], notBefore); gap > g.longest {
 		g.longest, g.longestClient = gap, c
@@ -57,28 +57,28 @@ func (g *serviceGaps) recordSample(c *client, isServed bool, notBefore time.Dura
 // needs next. One node stays healthy. Every client must have an owner and media within overlapServiceTimeout of the last fault.
 // Result.Counts has the longest times without them.
 func RunOverlappingFaults(seed uint64, trace io.Writer) Result {
-	return runSeed(seed, trace, (*world).scheduleOverlappingFaults, func(w *world) {
-		if w.extraHostCount, w.blocksHeartbeats, w.boundsReconnects = 1+w.random.IntN(2), false, true; seed%4 == 0 {
-			w.regions = regionLayout{nodesPerRegion: 2, roundTrip: 80 * time.Millisecond, leaderRegion: w.random.IntN(regionCount)}
+	return runSeed(seed, trace, (*simulation).scheduleOverlappingFaults, func(sim *simulation) {
+		if sim.extraHostCount, sim.blocksHeartbeats, sim.boundsReconnects = 1+sim.random.IntN(2), false, true; seed%4 == 0 {
+			sim.regions = regionLayout{nodesPerRegion: 2, roundTrip: 80 * time.Millisecond, leaderRegion: sim.random.IntN(regionCount)}
 		}
 	})
 }
 
-func (w *world) scheduleOverlappingFaults(time.Duration) time.Duration {
-	o := &overlap{world: w, ownerGaps: newServiceGaps("an owner"), mediaGaps: newServiceGaps("media")}
-	w.schedule(regionLossStart-3*time.Second, func() {
-		for _, c := range w.clients {
+func (sim *simulation) scheduleOverlappingFaults(time.Duration) time.Duration {
+	o := &overlap{simulation: sim, ownerGaps: newServiceGaps("an owner"), mediaGaps: newServiceGaps("media")}
+	sim.schedule(regionLossStart-3*time.Second, func() {
+		for _, c := range sim.clients {
 			c.publishPermanentTrack()
 		}
 	})
 	at := regionLossStart
 	o.lastChangeAt = at
-	w.schedule(at, o.observeService)
-	for range 2 + w.random.IntN(3) {
-		w.schedule(at, o.injectFault)
-		at += w.drawDuration(0, drawItem(w, []time.Duration{maxOverlapGap / 10, maxOverlapGap}))
+	sim.schedule(at, o.observeService)
+	for range 2 + sim.random.IntN(3) {
+		sim.schedule(at, o.injectFault)
+		at += sim.drawDuration(0, drawItem(sim, []time.Duration{maxOverlapGap / 10, maxOverlapGap}))
 	}
-	w.schedule(overlapEnd-reachabilityInterval, o.checkService)
+	sim.schedule(overlapEnd-reachabilityInterval, o.checkService)
 	return overlapEnd
 }
 
@@ -92,17 +92,17 @@ func (o *overlap) injectFault() {
 	c := o.clients[0]
 	ownership, _ := o.store.GetOwnership(context.Background(), c.claims.Room)
 	owner := o.findHost(ownership.Owner.URL)
-	switch role := drawItem(o.world, []string{"owner", "owner", "owner", "standby", "standby", "claimer", "node", "client", "region"}); role {
+	switch role := drawItem(o.simulation, []string{"owner", "owner", "owner", "standby", "standby", "claimer", "node", "client", "region"}); role {
 	case "client":
 		duration := o.drawDuration(0, 2*maxOverlapGap)
 		o.recordFault("client outage")
 		o.lastChangeAt = max(o.lastChangeAt, o.now+duration)
-		fault{world: o.world, client: c, duration: duration}.switchNetwork()
+		fault{simulation: o.simulation, client: c, duration: duration}.switchNetwork()
 	case "claimer":
 		o.failNextClaimer(c.claims.Room)
 	case "region":
 		if o.regions.nodesPerRegion > 0 && len(o.faultyHosts) < len(o.hosts)-o.regions.nodesPerRegion {
-			kind := fault{world: o.world, host: owner, duration: overlapEnd - o.now}.failRegion()
+			kind := fault{simulation: o.simulation, host: owner, duration: overlapEnd - o.now}.failRegion()
 			o.recordFault("region " + kind)
 			o.faultyHosts = append(o.faultyHosts, o.listRegionHosts(owner.region)...)
 		}
@@ -113,7 +113,7 @@ func (o *overlap) injectFault() {
 			o.failHost(role, o.findHost(c.paths[index].Node.URL))
 		}
 	default:
-		o.failHost(role, drawItem(o.world, o.hosts))
+		o.failHost(role, drawItem(o.simulation, o.hosts))
 	}
 }
 
@@ -137,11 +137,11 @@ func (o *overlap) failHost(role string, h *host) {
 		}
 		o.faultyHosts = append(o.faultyHosts, h)
 	}
-	f := fault{world: o.world, host: h, duration: overlapEnd - o.now}
+	f := fault{simulation: o.simulation, host: h, duration: overlapEnd - o.now}
 	if o.random.IntN(3) == 0 {
 		f.duration = o.drawDuration(0, 2*maxOverlapGap)
 	}
-	kind := drawItem(o.world, []string{"crash", "pause", "store", "clients", "signaling", "peers", "store and peers", "all"})
+	kind := drawItem(o.simulation, []string{"crash", "pause", "store", "clients", "signaling", "peers", "store and peers", "all"})
 	o.recordFault(fmt.Sprintf("%s %s (%s, %s)", role, kind, h.name, f.duration.Round(time.Millisecond)))
 	switch kind {
 	case "crash":
@@ -177,14 +177,14 @@ func (o *overlap) observeService() {
 
 // hasCommittingOwner reports whether a request of the client would be saved and answered now.
 func (c *client) hasCommittingOwner() bool {
-	w := c.world
-	ownership, _ := w.store.GetOwnership(context.Background(), c.claims.Room)
-	owner := w.findHost(ownership.Owner.URL)
-	if c.state != clientstate.StateConnected || c.attachedEpoch != ownership.Epoch || !owner.isRunning() || w.store.isUnreachable(owner.node) {
+	sim := c.simulation
+	ownership, _ := sim.store.GetOwnership(context.Background(), c.claims.Room)
+	owner := sim.findHost(ownership.Owner.URL)
+	if c.state != clientstate.StateConnected || c.attachedEpoch != ownership.Epoch || !owner.isRunning() || sim.store.isUnreachable(owner.node) {
 		return false
 	}
 	isOpen := func(conn *connection) bool {
-		return conn.node != nil && conn.node.host.isRunning() && !conn.serverClosed && !conn.up.severed && !conn.up.isBlocked()
+		return conn.node != nil && conn.node.host.isRunning() && !conn.serverClosed && !conn.up.isBlackholed && !conn.up.isBlocked()
 	}
 	return slices.ContainsFunc(c.connections, func(conn *connection) bool {
 		if conn.far != nil && isOpen(conn) {

@@ -23,11 +23,11 @@ type flow struct {
 
 // samplePackets follows a packet of every track to every subscriber.
 func (o *oracle) samplePackets(lastDelivered map[flow]bool) {
-	if o.world.quiet {
+	if o.simulation.quiet {
 		return
 	}
 	delivered := map[flow]bool{}
-	for _, subscriber := range o.world.clients {
+	for _, subscriber := range o.simulation.clients {
 		history := o.getRoom(subscriber.claims.Room)
 		for track := range history.state.Subscriptions(subscriber.claims.Identity) {
 			_, identity, _ := history.state.FindTrack(track.ID)
@@ -39,23 +39,23 @@ func (o *oracle) samplePackets(lastDelivered map[flow]bool) {
 			o.checkPacket(key, track, lastDelivered[key], delivered[key])
 		}
 	}
-	o.world.schedule(packetInterval, func() { o.samplePackets(delivered) })
+	o.simulation.schedule(packetInterval, func() { o.samplePackets(delivered) })
 }
 
 func (o *oracle) checkPacket(key flow, track protocol.Track, wasDelivered, isDelivered bool) {
 	history := o.getRoom(key.subscriber.claims.Room)
 	if track.Muted {
 		if key.subscriber.appliedSequence == history.state.Sequence {
-			if o.world.counts["packet checked after a mute"]++; isDelivered {
+			if o.simulation.counts["packet checked after a mute"]++; isDelivered {
 				failf("%s received %s after it saw the mute", key.subscriber, key.trackID)
 			}
 		}
 		return
 	}
 	if key.subscriber.isMoving() {
-		o.world.counts["packet checked during a move"]++
+		o.simulation.counts["packet checked during a move"]++
 	}
-	if !wasDelivered || o.world.now-history.trackChangedAt[key.trackID] < renegotiationTime {
+	if !wasDelivered || o.simulation.now-history.trackChangedAt[key.trackID] < renegotiationTime {
 		return
 	}
 	if !isDelivered || key.subscriber.state == clientstate.StateReconnecting {

@@ -27,29 +27,29 @@ const (
 // RunPersistentFaults simulates seed with faults that leave one node fully reachable. Every room must be served
 // while those faults last.
 func RunPersistentFaults(seed uint64, trace io.Writer) Result {
-	return runSeed(seed, trace, (*world).schedulePersistentFaults)
+	return runSeed(seed, trace, (*simulation).schedulePersistentFaults)
 }
 
-func (w *world) schedulePersistentFaults(time.Duration) time.Duration {
-	w.schedule(persistentFaultStart, func() {
-		w.oracle.lastFaultEnd, w.oracle.mayChangePresence = w.now+persistentFaultDuration, true
-		if w.random.IntN(2) == 0 {
-			w.startClient(w.clients[0].claims.Room, "joiner")
+func (sim *simulation) schedulePersistentFaults(time.Duration) time.Duration {
+	sim.schedule(persistentFaultStart, func() {
+		sim.oracle.lastFaultEnd, sim.oracle.mayChangePresence = sim.now+persistentFaultDuration, true
+		if sim.random.IntN(2) == 0 {
+			sim.startClient(sim.clients[0].claims.Room, "joiner")
 		}
-		for _, c := range w.clients {
+		for _, c := range sim.clients {
 			c.publishPermanentTrack()
 		}
-		healthy := drawItem(w, w.hosts)
-		for _, faulty := range w.hosts {
+		healthy := drawItem(sim, sim.hosts)
+		for _, faulty := range sim.hosts {
 			if faulty != healthy {
-				fault{world: w, host: faulty, duration: persistentFaultDuration}.impairHost()
+				fault{simulation: sim, host: faulty, duration: persistentFaultDuration}.impairHost()
 			}
 		}
 	})
-	w.schedule(persistentFaultStart+serviceTimeout-maxCommandDuration, func() {
-		w.startModeration(w.clients[0].claims.Room, room.Moderation{Action: room.ModerationRemove, Identity: "absent"})
+	sim.schedule(persistentFaultStart+serviceTimeout-maxCommandDuration, func() {
+		sim.startModeration(sim.clients[0].claims.Room, room.Moderation{Action: room.ModerationRemove, Identity: "absent"})
 	})
-	w.schedule(persistentFaultStart+serviceTimeout, w.checkService)
+	sim.schedule(persistentFaultStart+serviceTimeout, sim.checkService)
 	return persistentFaultStart + persistentFaultDuration
 }
 
@@ -64,9 +64,9 @@ func (c *client) publishPermanentTrack() {
 func (f fault) impairHost() {
 	clients := f.clients
 	if f.random.IntN(2) == 0 {
-		clients = []*client{drawItem(f.world, clients)}
+		clients = []*client{drawItem(f.simulation, clients)}
 	}
-	kind := drawItem(f.world, []string{"store partition", "slow store link", "client partition", "media partition", "drain", "none"})
+	kind := drawItem(f.simulation, []string{"store partition", "slow store link", "client partition", "media partition", "drain", "none"})
 	f.logf("FAULT %s (%s, %v)", kind, f.host.name, clients)
 	f.counts["persistent fault: "+kind]++
 	switch kind {
@@ -88,13 +88,13 @@ func (f fault) impairHost() {
 	}
 }
 
-func (w *world) checkService() {
-	if err := w.findModerationDivergence(); err != nil {
+func (sim *simulation) checkService() {
+	if err := sim.findModerationDivergence(); err != nil {
 		failf("%s after the faults began: %v", serviceTimeout, err)
 	}
-	for _, c := range w.clients {
+	for _, c := range sim.clients {
 		c.checkService()
-		w.schedule(persistentFaultDuration-serviceTimeout-2*activationTimeout, c.checkService)
+		sim.schedule(persistentFaultDuration-serviceTimeout-2*activationTimeout, c.checkService)
 	}
 }
 
@@ -103,23 +103,23 @@ func (c *client) checkService() {
 		failf("%s is %s, and has working paths: %t, although a node can serve the room", c, c.state, c.hasWorkingPaths())
 	}
 	if !c.hasMediaAtOwner() {
-		c.world.schedule(activationTimeout, func() {
+		c.simulation.schedule(activationTimeout, func() {
 			if !c.hasMediaAtOwner() {
 				failf("%s has not sent to its owner for %s", c, activationTimeout)
 			}
 		})
 	}
 	for id := range uint64(len(c.requests)) {
-		if request := c.requests[id+1]; !request.completed && c.world.now-request.requestedAt > maxCommandDuration {
+		if request := c.requests[id+1]; !request.completed && c.simulation.now-request.requestedAt > maxCommandDuration {
 			failf("request %d of %s has no outcome, although a node can serve the room", id+1, c)
 		}
 	}
-	c.world.counts["client served during a fault"]++
+	c.simulation.counts["client served during a fault"]++
 }
 
 // hasWorkingPaths checks the path on which the client sends, and the one to the owner. They differ just after a claim.
 func (c *client) hasWorkingPaths() bool {
-	ownership, _ := c.world.store.GetOwnership(context.Background(), c.claims.Room)
+	ownership, _ := c.simulation.store.GetOwnership(context.Background(), c.claims.Room)
 	active, _ := c.findServerEnd(c.findPath(c.selection.SendID))
 	return active != nil && active.mayForward() && slices.ContainsFunc(c.paths, func(path *mediaPath) bool {
 		running, _ := c.findServerEnd(path)

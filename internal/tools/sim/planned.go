@@ -17,24 +17,24 @@ const (
 )
 
 // scheduleRollingRestart drains the nodes in turn.
-func (w *world) scheduleRollingRestart(phase time.Duration) {
-	w.restartsImmediately = true
+func (sim *simulation) scheduleRollingRestart(phase time.Duration) {
+	sim.restartsImmediately = true
 	for index := 1; time.Duration(index)*rollingRestartInterval < phase; index++ {
-		w.schedule(time.Duration(index)*rollingRestartInterval, fault{world: w, host: w.hosts[index%len(w.hosts)]}.drainNode)
+		sim.schedule(time.Duration(index)*rollingRestartInterval, fault{simulation: sim, host: sim.hosts[index%len(sim.hosts)]}.drainNode)
 	}
 }
 
 // scheduleOperatorMoves moves single rooms, and drains and undrains nodes, often in mid-handover.
-func (w *world) scheduleOperatorMoves(phase time.Duration) {
-	for at := joinDuration; at < phase; at += w.drawDuration(0, 3*time.Second) {
-		w.schedule(at, func() { drawItem(w, []func(fault){fault.moveRoom, fault.drainAndUndrain})(w.drawFault(phase)) })
+func (sim *simulation) scheduleOperatorMoves(phase time.Duration) {
+	for at := joinDuration; at < phase; at += sim.drawDuration(0, 3*time.Second) {
+		sim.schedule(at, func() { drawItem(sim, []func(fault){fault.moveRoom, fault.drainAndUndrain})(sim.drawFault(phase)) })
 	}
 }
 
 // scheduleScaleOut puts every room on the first node, and then lets the others take rooms.
-func (w *world) scheduleScaleOut() {
-	for _, host := range w.hosts[1:] {
-		fault{world: w, host: host, duration: joinDuration + time.Second}.drainAndUndrain()
+func (sim *simulation) scheduleScaleOut() {
+	for _, host := range sim.hosts[1:] {
+		fault{simulation: sim, host: host, duration: joinDuration + time.Second}.drainAndUndrain()
 	}
 }
 
@@ -53,7 +53,7 @@ func (f fault) drainAndUndrain() {
 
 // moveRoom asks every node to move the client's room, to the fault's host or to one of its own choice.
 func (f fault) moveRoom() {
-	request := f.buildMove(f.client.claims.Room, drawItem(f.world, []string{f.host.name, ""}))
+	request := f.buildMove(f.client.claims.Room, drawItem(f.simulation, []string{f.host.name, ""}))
 	f.logf("operator requests %+v", request)
 	for _, host := range f.hosts {
 		host.node.pendingMoveCount++
@@ -62,8 +62,8 @@ func (f fault) moveRoom() {
 }
 
 // buildMove returns an attempt that has just read the store.
-func (w *world) buildMove(roomName, targetName string) cluster.MoveRoom {
-	ownership, _ := w.store.GetOwnership(context.Background(), roomName)
+func (sim *simulation) buildMove(roomName, targetName string) cluster.MoveRoom {
+	ownership, _ := sim.store.GetOwnership(context.Background(), roomName)
 	return cluster.MoveRoom{Room: roomName, TargetName: targetName, Revision: ownership.Revision}
 }
 
@@ -73,8 +73,8 @@ func (n *node) recordMoveResult(result cluster.MoveFinished) {
 	}
 	switch {
 	case errors.Is(result.Err, cluster.ErrMoveFailed):
-		n.world.counts["move failed"]++
+		n.simulation.counts["move failed"]++
 	case result.Err == nil && result.Ownership.Owner != n.self:
-		n.world.counts["move succeeded"]++
+		n.simulation.counts["move succeeded"]++
 	}
 }

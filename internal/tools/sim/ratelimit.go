@@ -17,7 +17,7 @@ var costByAction = map[protocol.Action]int{
 // ignores their times, because an owner's clock stops during a pause.
 func (o *oracle) checkRateLimited(c *client, requestID uint64) {
 	cost := 0
-	for _, other := range o.world.clients {
+	for _, other := range o.simulation.clients {
 		if other.claims.Room != c.claims.Room || other.claims.Identity != c.claims.Identity {
 			continue
 		}

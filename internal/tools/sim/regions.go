@@ -35,23 +35,23 @@ type regionLayout struct {
 // RunRegions simulates seed in three regions. Half of the seeds lose one region, whose rooms must continue elsewhere. The
 // others mix faults of regions with those of Run. In the end every room must run in its home region.
 func RunRegions(seed uint64, trace io.Writer) Result {
-	scheduleEvents := (*world).scheduleRegionLoss
+	scheduleEvents := (*simulation).scheduleRegionLoss
 	if seed%2 == 1 {
-		scheduleEvents = (*world).scheduleRegionFaults
+		scheduleEvents = (*simulation).scheduleRegionFaults
 	}
-	return runSeed(seed, trace, scheduleEvents, func(w *world) {
-		w.regions = regionLayout{nodesPerRegion: 2, roundTrip: drawItem(w, regionRoundTrips), leaderRegion: w.random.IntN(regionCount)}
-		if w.blocksHeartbeats = seed%10 == 1; seed%2 == 1 {
-			w.regions.nodesPerRegion = 1 + w.random.IntN(2)
+	return runSeed(seed, trace, scheduleEvents, func(sim *simulation) {
+		sim.regions = regionLayout{nodesPerRegion: 2, roundTrip: drawItem(sim, regionRoundTrips), leaderRegion: sim.random.IntN(regionCount)}
+		if sim.blocksHeartbeats = seed%10 == 1; seed%2 == 1 {
+			sim.regions.nodesPerRegion = 1 + sim.random.IntN(2)
 		}
 	})
 }
 
-func (w *world) drawHostCount() int {
-	if w.regions.nodesPerRegion > 0 {
-		return regionCount * w.regions.nodesPerRegion
+func (sim *simulation) drawHostCount() int {
+	if sim.regions.nodesPerRegion > 0 {
+		return regionCount * sim.regions.nodesPerRegion
 	}
-	return 2 + w.extraHostCount + w.random.IntN(3)
+	return 2 + sim.extraHostCount + sim.random.IntN(3)
 }
 
 // formatRegion returns "" in a run without regions.
@@ -80,13 +80,13 @@ func getRoomRegion(roomName string) int {
 	return int(roomName[len(roomName)-1]) % regionCount
 }
 
-func (w *world) listRegionHosts(region int) []*host {
-	return slices.DeleteFunc(slices.Clone(w.hosts), func(h *host) bool { return h.region != region })
+func (sim *simulation) listRegionHosts(region int) []*host {
+	return slices.DeleteFunc(slices.Clone(sim.hosts), func(h *host) bool { return h.region != region })
 }
 
 // failRegion applies a fault of a random kind to every host of the region of f.host, and returns that kind.
 func (f fault) failRegion() (kind string) {
-	kind = drawItem(f.world, []string{"crash", "pause", "cut"})
+	kind = drawItem(f.simulation, []string{"crash", "pause", "cut"})
 	f.logf("FAULT region %s (region-%d, %s)", kind, f.host.region, f.duration)
 	f.counts["region fault: "+kind]++
 	f.oracle.lastFaultEnd, f.oracle.mayChangePresence = max(f.oracle.lastFaultEnd, f.now+f.duration), true
@@ -117,47 +117,47 @@ func (f fault) cutOffHost(h *host) {
 	}
 }
 
-func (w *world) scheduleRegionFaults(phase time.Duration) time.Duration {
-	w.scheduleFaults(phase)
-	for range 1 + w.random.IntN(2) {
-		w.schedule(w.drawDuration(joinDuration, phase), func() { w.drawFault(phase).failRegion() })
+func (sim *simulation) scheduleRegionFaults(phase time.Duration) time.Duration {
+	sim.scheduleFaults(phase)
+	for range 1 + sim.random.IntN(2) {
+		sim.schedule(sim.drawDuration(joinDuration, phase), func() { sim.drawFault(phase).failRegion() })
 	}
-	if w.hasBackend {
-		w.scheduleModeration()
+	if sim.hasBackend {
+		sim.scheduleModeration()
 	}
 	return phase
 }
 
 // scheduleRegionLoss fails the region of the first room. Its streams must come back while that lasts.
-func (w *world) scheduleRegionLoss(time.Duration) time.Duration {
-	w.schedule(regionLossStart, func() {
-		if err := w.findDisplacedRoom(); err != nil {
+func (sim *simulation) scheduleRegionLoss(time.Duration) time.Duration {
+	sim.schedule(regionLossStart, func() {
+		if err := sim.findDisplacedRoom(); err != nil {
 			failf("before any fault: %v", err)
 		}
-		flows, region := w.listDeliveredFlows(), getRoomRegion(w.clients[0].claims.Room)
-		timeout := regionRestoreTimeout + regionRestoreRoundTrips*w.regions.roundTrip
-		if kind := (fault{world: w, host: w.listRegionHosts(region)[0], duration: regionLossDuration}).failRegion(); kind == "cut" {
+		flows, region := sim.listDeliveredFlows(), getRoomRegion(sim.clients[0].claims.Room)
+		timeout := regionRestoreTimeout + regionRestoreRoundTrips*sim.regions.roundTrip
+		if kind := (fault{simulation: sim, host: sim.listRegionHosts(region)[0], duration: regionLossDuration}).failRegion(); kind == "cut" {
 			timeout += cutDetectionTime
 		}
-		w.schedule(timeout, func() { w.checkRecoveredFlows(flows, timeout) })
+		sim.schedule(timeout, func() { sim.checkRecoveredFlows(flows, timeout) })
 	})
 	return regionLossStart + regionLossDuration
 }
 
 // checkRecoveredFlows omits the tracks that have been muted or subscribed to since shortly before the loss.
-func (w *world) checkRecoveredFlows(expected []flow, timeout time.Duration) {
-	delivered := w.listDeliveredFlows()
+func (sim *simulation) checkRecoveredFlows(expected []flow, timeout time.Duration) {
+	delivered := sim.listDeliveredFlows()
 	for _, key := range expected {
-		isPublished := slices.ContainsFunc(w.clients, func(c *client) bool { return slices.Contains(c.trackIDs, key.trackID) })
-		if !isPublished || w.oracle.getRoom(key.subscriber.claims.Room).trackChangedAt[key.trackID] > regionLossStart-time.Second {
+		isPublished := slices.ContainsFunc(sim.clients, func(c *client) bool { return slices.Contains(c.trackIDs, key.trackID) })
+		if !isPublished || sim.oracle.getRoom(key.subscriber.claims.Room).trackChangedAt[key.trackID] > regionLossStart-time.Second {
 			continue
 		}
 		if !slices.Contains(delivered, key) {
 			failf("%s has not received %s for %s after the loss of a region", key.subscriber, key.trackID, timeout)
 		}
-		w.counts["stream restored after the loss of a region"]++
+		sim.counts["stream restored after the loss of a region"]++
 	}
-	for _, c := range w.clients {
+	for _, c := range sim.clients {
 		if c.dead {
 			failf("%s has ended with %q after the loss of a region", c, c.endReason)
 		}
@@ -165,16 +165,16 @@ func (w *world) checkRecoveredFlows(expected []flow, timeout time.Duration) {
 }
 
 // findDisplacedRoom returns nil once every room with a client runs in its home region. Only an operator changes that.
-func (w *world) findDisplacedRoom() error {
-	for _, c := range w.clients {
-		ownership, _ := w.store.GetOwnership(context.Background(), c.claims.Room)
+func (sim *simulation) findDisplacedRoom() error {
+	for _, c := range sim.clients {
+		ownership, _ := sim.store.GetOwnership(context.Background(), c.claims.Room)
 		if c.dead || ownership.Epoch == 0 {
 			continue
 		}
-		if ownership.HomeRegion != c.claims.Region && w.counts["fault: move"] == 0 {
+		if ownership.HomeRegion != c.claims.Region && sim.counts["fault: move"] == 0 {
 			return fmt.Errorf("%s has the home region %q, expected %q", c.claims.Room, ownership.HomeRegion, c.claims.Region)
 		}
-		if actual := w.regions.formatRegion(w.findHost(ownership.Owner.URL).region); actual != ownership.HomeRegion {
+		if actual := sim.regions.formatRegion(sim.findHost(ownership.Owner.URL).region); actual != ownership.HomeRegion {
 			return fmt.Errorf("%s runs in %s, expected %s", c.claims.Room, actual, ownership.HomeRegion)
 		}
 	}

@@ -12,11 +12,11 @@ import (
 
 // openTunnel gives the connection of open a second leg, from this node to the target.
 func (n *node) openTunnel(open cluster.OpenTunnel) {
-	w, near := n.world, n.connections[open.Attach.Connection]
-	w.logf("%s #%d: %s opens a tunnel to %s", near.client, near.generation, n.self.Incarnation, open.Target.Incarnation)
-	w.counts["tunnel opened"]++
-	target := w.findHost(open.Target.PeerURL)
-	path := pipe{world: w, delay: w.regions.getDelay(n.host.region, target.region), maxLatency: clusterLatency, isBlocked: func() bool { return n.host.isPartitionedFrom(target) }}
+	sim, near := n.simulation, n.connections[open.Attach.Connection]
+	sim.logf("%s #%d: %s opens a tunnel to %s", near.client, near.generation, n.self.Incarnation, open.Target.Incarnation)
+	sim.counts["tunnel opened"]++
+	target := sim.findHost(open.Target.PeerURL)
+	path := pipe{simulation: sim, delay: sim.regions.getDelay(n.host.region, target.region), maxLatency: clusterLatency, isBlocked: func() bool { return n.host.isPartitionedFrom(target) }}
 	far := &connection{client: near.client, generation: near.generation, up: path, down: path, near: near, node: target.node, acceptedAt: near.acceptedAt}
 	if near.serverClosed || far.node.self != open.Target || far.node.dead {
 		near.closeAtServer()
@@ -38,7 +38,7 @@ func (conn *connection) describeTunnel() replica.Relay {
 // findMediaRoute returns the first candidate of path through which the client's packets reach target, or nil.
 func (c *client) findMediaRoute(path *mediaPath, target *host) *host {
 	for _, candidate := range path.Remote.Candidates {
-		entry := c.world.hosts[simenv.GetNodeIndex(candidate)]
+		entry := c.simulation.hosts[simenv.GetNodeIndex(candidate)]
 		if c.canReach(entry) && entry.isRunning() && !slices.Contains(c.mediaPartitions, entry) && !entry.isPartitionedFrom(target) {
 			return entry
 		}

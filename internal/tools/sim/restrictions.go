@@ -39,7 +39,7 @@ func (o *oracle) updateRestrictions(history *roomHistory, c *client, event proto
 	if event.Kinds == nil && event.Grants == nil && !isModeratorRemoval(event) {
 		return
 	}
-	o.world.counts[moderationEventCount]++
+	o.simulation.counts[moderationEventCount]++
 	for _, kind := range event.Kinds {
 		history.restrictions = append(history.restrictions, restriction{Event: event, mutedKind: kind})
 	}
@@ -70,7 +70,7 @@ func (o *oracle) adoptStoredGrants(history *roomHistory, c *client, join protoco
 // checkStoredGrants checks that stored, which may be nil, are the grants of a call that neither known nor a
 // confirmed later call has superseded.
 func (o *oracle) checkStoredGrants(c *client, stored *protocol.Grants, known restriction) {
-	calls := o.world.moderationCalls
+	calls := o.simulation.moderationCalls
 	setsGrants := func(call *moderationCall) bool {
 		return call.roomName == c.claims.Room && call.Identity == c.claims.Identity && call.Action == room.ModerationSetGrants
 	}
@@ -115,7 +115,7 @@ func (o *oracle) checkTable(running *runningRoom) {
 func (r restriction) checkTable(running *runningRoom) {
 	for _, entry := range running.table.Transports {
 		if c := running.node.connections[replica.GetCreatingConnection(entry.ID)].client; c.claims.Identity == r.Identity {
-			c.world.counts["transport checked against a restriction"]++
+			c.simulation.counts["transport checked against a restriction"]++
 			r.checkEntry(c, entry)
 		}
 	}

@@ -38,8 +38,8 @@ type runningRoom struct {
 
 func (n *node) startReplica(id cluster.ReplicaID) {
 	running := &runningRoom{node: n, id: id, replica: replica.New(replica.Config{
-		Room: id.Room, Node: n.self.Node, ResumeWindow: resumeWindow, Endpoint: simenv.BuildMediaEndpoint(n.host.mediaAddress), Random: n.world.forkRandom(),
-		ChangeRate: replica.DefaultChangeRate, Webhooks: n.world.hasBackend, MovesTransports: n.world.moving.includesNode(n),
+		Room: id.Room, Node: n.self.Node, ResumeWindow: resumeWindow, Endpoint: simenv.BuildMediaEndpoint(n.host.mediaAddress), Random: n.simulation.forkRandom(),
+		ChangeRate: replica.DefaultChangeRate, Webhooks: n.simulation.hasBackend, MovesTransports: n.simulation.moving.includesNode(n),
 	})}
 	n.rooms = append(n.rooms, running)
 	running.startMirror()
@@ -74,7 +74,7 @@ func (r *runningRoom) deliver(input replica.Input) {
 
 func (r *runningRoom) scheduleStep() {
 	n := r.node
-	n.world.schedule(n.world.drawDuration(0, maxSchedulingDelay), func() { n.execute(r.step) })
+	n.simulation.schedule(n.simulation.drawDuration(0, maxSchedulingDelay), func() { n.execute(r.step) })
 }
 
 func (r *runningRoom) step() {
@@ -84,7 +84,7 @@ func (r *runningRoom) step() {
 	if effects.NeedsStep {
 		r.scheduleStep()
 	} else if effects.NextStepDelay > 0 {
-		n.world.schedule(effects.NextStepDelay, r.scheduleStep)
+		n.simulation.schedule(effects.NextStepDelay, r.scheduleStep)
 	}
 	for _, read := range effects.HistoryReads {
 		n.execute(func() { r.startHistoryRead(read) })
@@ -121,8 +121,8 @@ func (r *runningRoom) step() {
 		n.reachability.RecordPacket(n.readClock(), hash)
 	}
 	for _, transition := range effects.Transitions {
-		n.world.logf("%s %v: %v", n.self.Incarnation, r.id, transition)
-		n.world.counts[string(transition.Kind)]++
+		n.simulation.logf("%s %v: %v", n.self.Incarnation, r.id, transition)
+		n.simulation.counts[string(transition.Kind)]++
 		if transition.Kind == replica.TransitionTransportDiscarded && (transition.Reason != replica.ReasonNoMedia || !r.mayLackMedia(transition.Identity)) {
 			failf("%s discarded the transport of %s: %s", n.self.Incarnation, transition.Identity, transition.Detail)
 		}
@@ -132,9 +132,9 @@ func (r *runningRoom) step() {
 // mayLackMedia reports whether a current or recent fault explains that the media of identity does not arrive.
 func (r *runningRoom) mayLackMedia(identity string) bool {
 	const recoveryTime = 5 * time.Second
-	w := r.node.world
-	c := w.oracle.getRoom(r.id.Room).clients[identity]
-	return c != nil && len(c.mediaPartitions) > 0 || w.oracle.mayChangePresence && w.now <= w.oracle.lastFaultEnd+recoveryTime
+	sim := r.node.simulation
+	c := sim.oracle.getRoom(r.id.Room).clients[identity]
+	return c != nil && len(c.mediaPartitions) > 0 || sim.oracle.mayChangePresence && sim.now <= sim.oracle.lastFaultEnd+recoveryTime
 }
 
 func (r *runningRoom) installTable(effects replica.Effects) {
@@ -143,8 +143,8 @@ func (r *runningRoom) installTable(effects replica.Effects) {
 	}
 	if next := effects.Table; next != nil {
 		if next.Activation != r.table.Activation && next.Activation.Number > 0 {
-			r.node.world.logf("%s activates %v", r.node.self.Incarnation, r.id)
-			r.node.world.counts["standby activated"]++
+			r.node.simulation.logf("%s activates %v", r.node.self.Incarnation, r.id)
+			r.node.simulation.counts["standby activated"]++
 		}
 		r.checkMovedTable(*next)
 		previous := r.table.Activation
@@ -152,14 +152,14 @@ func (r *runningRoom) installTable(effects replica.Effects) {
 			r.announceActivation()
 		}
 	}
-	r.node.world.oracle.checkTable(r)
+	r.node.simulation.oracle.checkTable(r)
 	r.node.checkConfirmedRestrictions()
 }
 
 func (r *runningRoom) startWrite(write func(store.Store) error) {
 	r.node.execute(func() {
 		epoch := r.report.Position.Epoch
-		r.node.world.store.call(r.node, func(target store.Store) func() {
+		r.node.simulation.store.call(r.node, func(target store.Store) func() {
 			result := replica.WriteResult{Epoch: epoch, Err: write(target)}
 			return func() { r.deliver(result) }
 		})

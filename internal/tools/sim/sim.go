@@ -35,8 +35,8 @@ type Result struct {
 	Digest uint64
 }
 
-// world is one run.
-type world struct {
+// simulation is one run.
+type simulation struct {
 	scheduler
 	random *rand.Rand
 	trace  io.Writer
@@ -67,110 +67,110 @@ type world struct {
 
 // Run simulates seed. If trace is not nil, it receives a line for every fault and message.
 func Run(seed uint64, trace io.Writer) Result {
-	return runSeed(seed, trace, (*world).scheduleEvents)
+	return runSeed(seed, trace, (*simulation).scheduleEvents)
 }
 
 // eventScheduler schedules what happens in phase, and returns phase or a longer duration.
-type eventScheduler func(w *world, phase time.Duration) time.Duration
+type eventScheduler func(sim *simulation, phase time.Duration) time.Duration
 
-func runSeed(seed uint64, trace io.Writer, scheduleEvents eventScheduler, options ...func(*world)) (result Result) {
-	w := &world{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, hasBackend: seed%3 == 0, blocksHeartbeats: seed%4 == 0}
-	w.store = &simulatedStore{world: w, Store: memstore.New()}
-	w.oracle = &oracle{world: w, rooms: map[string]*roomHistory{}, webhooks: map[int64][]replica.Delivery{}}
+func runSeed(seed uint64, trace io.Writer, scheduleEvents eventScheduler, options ...func(*simulation)) (result Result) {
+	sim := &simulation{random: rand.New(rand.NewPCG(seed, 0)), trace: trace, counts: map[string]int{}, hasBackend: seed%3 == 0, blocksHeartbeats: seed%4 == 0}
+	sim.store = &simulatedStore{simulation: sim, Store: memstore.New()}
+	sim.oracle = &oracle{simulation: sim, rooms: map[string]*roomHistory{}, webhooks: map[int64][]replica.Delivery{}}
 	defer func() {
 		switch value := recover().(type) {
 		case nil:
 		case violation:
-			result.Violation = fmt.Errorf("at %s: %s", w.now, value)
+			result.Violation = fmt.Errorf("at %s: %s", sim.now, value)
 		default:
-			result.Violation = fmt.Errorf("at %s: panic: %v\n%s", w.now, value, debug.Stack())
+			result.Violation = fmt.Errorf("at %s: panic: %v\n%s", sim.now, value, debug.Stack())
 		}
 		digest := fnv.New64()
-		_, _ = fmt.Fprint(digest, w.now, w.lastOrder, w.random.Uint64(), w.counts)
-		result.Counts, result.Digest = w.counts, digest.Sum64()
+		_, _ = fmt.Fprint(digest, sim.now, sim.lastOrder, sim.random.Uint64(), sim.counts)
+		result.Counts, result.Digest = sim.counts, digest.Sum64()
 	}()
 	for _, applyOption := range options {
-		applyOption(w)
+		applyOption(sim)
 	}
-	w.runPhases(scheduleEvents)
+	sim.runPhases(scheduleEvents)
 	return result
 }
 
-func (w *world) runPhases(scheduleEvents eventScheduler) {
+func (sim *simulation) runPhases(scheduleEvents eventScheduler) {
 	// One run in eight is long enough for sessions to expire and rooms to be deleted.
-	isLong := w.random.IntN(8) == 0
-	faultPhase := w.drawDuration(5*time.Second, 15*time.Second)
+	isLong := sim.random.IntN(8) == 0
+	faultPhase := sim.drawDuration(5*time.Second, 15*time.Second)
 	if isLong {
 		faultPhase += resumeWindow
 	}
-	for index := range w.drawHostCount() {
-		w.hosts = append(w.hosts, newHost(w, index))
-		w.hosts[index].startNode()
+	for index := range sim.drawHostCount() {
+		sim.hosts = append(sim.hosts, newHost(sim, index))
+		sim.hosts[index].startNode()
 	}
-	for roomIndex := range 1 + w.random.IntN(2) {
-		for clientIndex := range 2 + w.random.IntN(3) {
-			w.schedule(w.drawDuration(0, joinDuration), func() {
-				w.startClient(fmt.Sprint("room-", roomIndex), fmt.Sprint("student-", clientIndex))
+	for roomIndex := range 1 + sim.random.IntN(2) {
+		for clientIndex := range 2 + sim.random.IntN(3) {
+			sim.schedule(sim.drawDuration(0, joinDuration), func() {
+				sim.startClient(fmt.Sprint("room-", roomIndex), fmt.Sprint("student-", clientIndex))
 			})
 		}
 	}
-	w.runFor(scheduleEvents(w, faultPhase))
+	sim.runFor(scheduleEvents(sim, faultPhase))
 
-	w.quiet, w.restartsImmediately = true, true
-	w.logf("quiet period starts")
-	for _, host := range w.hosts {
-		host.node.trapCountdown = 0
+	sim.quiet, sim.restartsImmediately = true, true
+	sim.logf("quiet period starts")
+	for _, host := range sim.hosts {
+		host.node.pendingFaultCountdown = 0
 		host.startNode()
 	}
-	w.runUntil("converge", convergenceTimeout, w.oracle.findDivergence)
-	if w.regions.nodesPerRegion > 0 {
-		w.runUntil("return to the home regions", regionReturnTimeout, w.findDisplacedRoom)
+	sim.runUntil("converge", convergenceTimeout, sim.oracle.findDivergence)
+	if sim.regions.nodesPerRegion > 0 {
+		sim.runUntil("return to the home regions", regionReturnTimeout, sim.findDisplacedRoom)
 	}
 	if isLong {
-		for _, client := range w.clients {
+		for _, client := range sim.clients {
 			client.leaveRoom()
 		}
-		w.closeModeratedRooms()
+		sim.closeModeratedRooms()
 		timeout := tokenLifetime + convergenceTimeout
-		if w.messages != nil {
+		if sim.messages != nil {
 			timeout += replica.IdleTimeout // A ban or a history keeps a room until it is released.
 		}
-		w.runUntil("clean up", timeout, w.oracle.findLeakedRecord)
+		sim.runUntil("clean up", timeout, sim.oracle.findLeakedRecord)
 	}
 }
 
 // scheduleEvents chooses between faults and a planned run, and returns phase or a longer duration.
-func (w *world) scheduleEvents(phase time.Duration) time.Duration {
-	switch w.random.IntN(20) {
+func (sim *simulation) scheduleEvents(phase time.Duration) time.Duration {
+	switch sim.random.IntN(20) {
 	case 0, 1:
-		w.scheduleRollingRestart(phase)
+		sim.scheduleRollingRestart(phase)
 	case 2, 3:
-		w.scheduleOperatorMoves(phase)
+		sim.scheduleOperatorMoves(phase)
 	case 4:
-		w.scheduleScaleOut()
+		sim.scheduleScaleOut()
 		phase = max(phase, scaleOutDuration)
 	case 5:
-		return w.scheduleFailureInOutage()
+		return sim.scheduleFailureInOutage()
 	default:
-		w.scheduleFaults(phase)
-		if w.hasBackend {
-			w.scheduleModeration()
+		sim.scheduleFaults(phase)
+		if sim.hasBackend {
+			sim.scheduleModeration()
 		}
 		return phase
 	}
-	w.oracle.samplePackets(map[flow]bool{})
+	sim.oracle.samplePackets(map[flow]bool{})
 	return phase
 }
 
 // runUntil runs until findProblem returns nil.
-func (w *world) runUntil(goal string, timeout time.Duration, findProblem func() error) {
-	for deadline := w.now + timeout; ; {
-		w.runFor(time.Second)
+func (sim *simulation) runUntil(goal string, timeout time.Duration, findProblem func() error) {
+	for deadline := sim.now + timeout; ; {
+		sim.runFor(time.Second)
 		problem := findProblem()
 		if problem == nil {
 			return
 		}
-		if w.now >= deadline {
+		if sim.now >= deadline {
 			failf("did not %s within %s: %v", goal, timeout, problem)
 		}
 	}
@@ -183,20 +183,20 @@ func failf(format string, args ...any) {
 	panic(violation(fmt.Sprintf(format, args...)))
 }
 
-func (w *world) logf(format string, args ...any) {
-	if w.trace != nil {
-		_, _ = fmt.Fprintf(w.trace, "%9.4f %s\n", w.now.Seconds(), fmt.Sprintf(format, args...))
+func (sim *simulation) logf(format string, args ...any) {
+	if sim.trace != nil {
+		_, _ = fmt.Fprintf(sim.trace, "%9.4f %s\n", sim.now.Seconds(), fmt.Sprintf(format, args...))
 	}
 }
 
-func (w *world) drawDuration(lowest, highest time.Duration) time.Duration {
-	return lowest + time.Duration(w.random.Int64N(int64(highest-lowest)+1))
+func (sim *simulation) drawDuration(lowest, highest time.Duration) time.Duration {
+	return lowest + time.Duration(sim.random.Int64N(int64(highest-lowest)+1))
 }
 
-func drawItem[T any](w *world, items []T) T {
-	return items[w.random.IntN(len(items))]
+func drawItem[T any](sim *simulation, items []T) T {
+	return items[sim.random.IntN(len(items))]
 }
 
-func (w *world) forkRandom() *rand.Rand {
-	return rand.New(rand.NewPCG(w.random.Uint64(), 0))
+func (sim *simulation) forkRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(sim.random.Uint64(), 0))
 }

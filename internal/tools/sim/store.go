@@ -20,7 +20,7 @@ const (
 // simulatedStore puts latency and failures in front of a memstore.
 type simulatedStore struct {
 	*memstore.Store
-	world *world
+	simulation *simulation
 	// While there are flaky faults, a third of the requests time out.
 	outages, flakyFaults faultCount
 	// losesClaimReply, if set, reports whether the reply to a claim that has committed is lost.
@@ -31,32 +31,32 @@ type simulatedStore struct {
 // request times out, it runs against a simenv.TimeoutStore instead, and the store itself executes it at
 // once, later or never.
 func (s *simulatedStore) call(n *node, request func(store.Store) (deliver func())) {
-	w := s.world
+	sim := s.simulation
 	execute := func() (deliver func()) {
 		defer s.notifyWatchers()
 		return request(s)
 	}
-	delay := w.regions.getStoreDelay(n.host.region)
-	w.schedule(delay+w.drawDuration(0, clusterLatency), func() {
+	delay := sim.regions.getStoreDelay(n.host.region)
+	sim.schedule(delay+sim.drawDuration(0, clusterLatency), func() {
 		if n.host.storeReplyLosses > 0 {
 			execute()
-			w.schedule(storeTimeout, func() { n.execute(request(simenv.TimeoutStore{})) })
+			sim.schedule(storeTimeout, func() { n.execute(request(simenv.TimeoutStore{})) })
 			return
 		}
-		if !s.isUnreachable(n) && (s.flakyFaults == 0 || w.random.IntN(3) > 0) {
+		if !s.isUnreachable(n) && (s.flakyFaults == 0 || sim.random.IntN(3) > 0) {
 			deliver := execute()
-			w.schedule(delay+w.drawDuration(0, clusterLatency), func() { n.execute(deliver) })
+			sim.schedule(delay+sim.drawDuration(0, clusterLatency), func() { n.execute(deliver) })
 			return
 		}
-		w.schedule(storeTimeout, func() { n.execute(request(simenv.TimeoutStore{})) })
-		switch choice := w.random.IntN(3); {
+		sim.schedule(storeTimeout, func() { n.execute(request(simenv.TimeoutStore{})) })
+		switch choice := sim.random.IntN(3); {
 		case choice == 0 && !s.isUnreachable(n):
-			w.counts["store: reply lost"]++
+			sim.counts["store: reply lost"]++
 			execute()
 		case choice == 1:
-			w.schedule(storeTimeout+w.drawDuration(0, maxLateDelay), func() {
+			sim.schedule(storeTimeout+sim.drawDuration(0, maxLateDelay), func() {
 				if !s.isUnreachable(n) {
-					w.counts["store: request landed late"]++
+					sim.counts["store: request landed late"]++
 					execute()
 				}
 			})
@@ -81,15 +81,15 @@ func (s *simulatedStore) Claim(ctx context.Context, claim store.Claim) (store.Cl
 func (s *simulatedStore) Commit(ctx context.Context, commit store.Commit) error {
 	err := s.Store.Commit(ctx, commit)
 	if err == nil {
-		s.world.oracle.recordCommit(commit)
+		s.simulation.oracle.recordCommit(commit)
 	} else if errors.Is(err, store.ErrFenced) {
-		s.world.counts["stale write refused"]++
+		s.simulation.counts["stale write refused"]++
 	}
 	return err
 }
 
 func (s *simulatedStore) notifyWatchers() {
-	for _, host := range s.world.hosts {
+	for _, host := range s.simulation.hosts {
 		n := host.node
 		if n.dead {
 			continue
@@ -98,7 +98,7 @@ func (s *simulatedStore) notifyWatchers() {
 		if len(update.Ownerships)+len(update.Nodes)+len(update.RemovedNodes) == 0 {
 			continue
 		}
-		if s.world.random.IntN(10) == 0 {
+		if s.simulation.random.IntN(10) == 0 {
 			update = s.ListRecords()
 		}
 		n.sendWatchUpdate(update)
@@ -106,7 +106,7 @@ func (s *simulatedStore) notifyWatchers() {
 }
 
 func (n *node) sendWatchProgress() {
-	if update := n.world.store.ReadUpdates(n.watchRevision); update.Revision > n.watchRevision {
+	if update := n.simulation.store.ReadUpdates(n.watchRevision); update.Revision > n.watchRevision {
 		n.sendWatchUpdate(update)
 	}
 }

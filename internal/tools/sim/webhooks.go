@@ -15,17 +15,17 @@ var errReceiverFailed = errors.New("receiver failed")
 // sendWebhook models a receiver that, until the faults end, is slow and sometimes fails before or after it
 // has processed a webhook.
 func (r *runningRoom) sendWebhook(delivery replica.Delivery) {
-	w, maxLatency := r.node.world, 200*time.Millisecond
-	if w.quiet {
+	sim, maxLatency := r.node.simulation, 200*time.Millisecond
+	if sim.quiet {
 		maxLatency = 20 * time.Millisecond
 	}
-	w.schedule(w.drawDuration(time.Millisecond, maxLatency), func() {
+	sim.schedule(sim.drawDuration(time.Millisecond, maxLatency), func() {
 		result := replica.DeliveryResult{Epoch: delivery.Epoch}
-		if !w.quiet && w.random.IntN(20) == 0 {
+		if !sim.quiet && sim.random.IntN(20) == 0 {
 			result.Err = errReceiverFailed
 		}
-		if result.Err == nil || w.random.IntN(2) == 0 {
-			w.oracle.recordWebhook(delivery)
+		if result.Err == nil || sim.random.IntN(2) == 0 {
+			sim.oracle.recordWebhook(delivery)
 		}
 		r.node.execute(func() { r.deliver(result) })
 	})
@@ -34,7 +34,7 @@ func (r *runningRoom) sendWebhook(delivery replica.Delivery) {
 // archiveWebhooks stands for a backlog that delivers at once. The simulated receiver refuses none, so none is postponed.
 func (r *runningRoom) archiveWebhooks(archive replica.Archive) {
 	for _, webhook := range archive.Waiting {
-		r.node.world.oracle.recordWebhook(replica.Delivery{RoomInstance: archive.RoomInstance, Attempt: outbox.Attempt{Webhook: webhook}})
+		r.node.simulation.oracle.recordWebhook(replica.Delivery{RoomInstance: archive.RoomInstance, Attempt: outbox.Attempt{Webhook: webhook}})
 	}
 	r.node.execute(func() { r.deliver(replica.ArchiveResult{Epoch: archive.Epoch}) })
 }
@@ -50,7 +50,7 @@ func (o *oracle) recordWebhook(delivery replica.Delivery) {
 	case !reflect.DeepEqual(delivery.Webhook, received[delivery.Number-1].Webhook):
 		failf("webhook %+v was repeated as %+v", received[delivery.Number-1], delivery)
 	default:
-		o.world.counts["webhook repeated"]++
+		o.simulation.counts["webhook repeated"]++
 	}
 }
 
