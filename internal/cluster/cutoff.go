@@ -56,14 +56,16 @@ func (t *takeovers) advanceCutOffWatch(owner *suspect, reply *reachability.Reply
 		return
 	}
 	watch.awaitedAt = cmp.Or(watch.awaitedAt, t.uptime)
-	for _, name := range slices.Sorted(maps.Keys(t.directory.roomsByOwner[owner.node.Incarnation])) {
+	names := slices.Sorted(maps.Keys(t.directory.roomsByOwner[owner.node.Incarnation]))
+	earlyMoves := t.listEarlyMoves(names)
+	for _, name := range names {
 		local, entry := t.replicas[name], t.directory.getOwner(name)
 		switch {
 		case local == nil || !local.canActivate():
 		case watch.heardAt == 0:
 			t.emit(SendToRoom{Room: name, Input: replica.AwaitClient{ID: int64(watch.awaitedAt)}})
-		case reply.NodeSilence+TickInterval < t.getSilenceTimeout(entry):
-			// The next probe is early enough.
+		case reply.NodeSilence+TickInterval < t.getSilenceTimeout(entry) && !slices.Contains(earlyMoves, local):
+			// The next probe is early enough. The two waits for pathDelayMargin have exceeded health.EarlySilenceTimeout.
 		case !t.degraded && t.tryOptionalClaim(name):
 			t.host.activateStandby(local, store.ClaimUnreachable)
 		}

@@ -52,19 +52,10 @@ func (a *Agent) recordLateness(input NodeLate) {
 	}
 }
 
-// moveRoomsEarly activates those of the standbys names whose move usually costs no keyframe and no packet. Their owner may only be
-// late, so that needs the budget, and a cluster in which no node stalls.
+// moveRoomsEarly activates those of the standbys names that may move early. Their owner may only be late, so that needs the budget.
 func (a *Agent) moveRoomsEarly(names []string) {
-	standbys := make([]*localReplica, len(names))
-	for index, name := range names {
-		standbys[index] = a.replicas[name]
-	}
-	if a.directory.stallingCount > 0 || a.stalls.hasRecentStall(a.now) || !a.mayMoveTransports() || !a.load.canResendOutages(standbys) {
-		return
-	}
-	for _, name := range names {
-		local, hasUsualTimeout := a.replicas[name], a.takeovers.getSilenceTimeout(a.directory.getOwner(name)) == health.SilenceTimeout
-		if local.report.ExpectsMove && !local.report.HasSingleLinkClient && hasUsualTimeout && a.takeovers.tryOptionalClaim(name) {
+	for _, local := range a.takeovers.listEarlyMoves(names) {
+		if a.takeovers.tryOptionalClaim(local.id.Room) {
 			a.activateStandby(local, store.ClaimEvacuation)
 		}
 	}

@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/cluster/health"
@@ -54,4 +55,23 @@ func (v *view) hasOtherNodeFailed(incarnation string) bool {
 		}
 	}
 	return false
+}
+
+// mayMoveTransports reports whether a standby that activates now can expect to forward and to claim.
+func (v *view) mayMoveTransports() bool { return !v.degraded && v.permit.IsValid(v.now) }
+
+// listEarlyMoves takes rooms of one owner, and returns the standbys that wait only health.EarlySilenceTimeout for it, because their
+// move usually costs no keyframe and no packet. There is none while any node stalls.
+func (t *takeovers) listEarlyMoves(names []string) (standbys []*localReplica) {
+	for _, name := range names {
+		if local := t.replicas[name]; local != nil && local.canActivate() {
+			standbys = append(standbys, local)
+		}
+	}
+	if t.directory.stallingCount > 0 || t.stalls.hasRecentStall(t.now) || !t.mayMoveTransports() || !t.load.canResendOutages(standbys) {
+		return nil
+	}
+	return slices.DeleteFunc(standbys, func(local *localReplica) bool {
+		return !local.report.ExpectsMove || local.report.HasSingleLinkClient || t.getSilenceTimeout(t.directory.getOwner(local.id.Room)) != health.SilenceTimeout
+	})
 }

@@ -119,9 +119,6 @@ func (a *Agent) maySplitRoom(local *localReplica) bool {
 	return a.degraded && local.report.HasSingleLinkClient
 }
 
-// mayMoveTransports reports whether a standby that activates now can expect to forward and to claim.
-func (a *Agent) mayMoveTransports() bool { return !a.degraded && a.permit.IsValid(a.now) }
-
 // activateStandby makes the publishers send here, which needs neither the store nor SDP. The claim follows.
 // A wrong activation costs a move between two negotiated links, and nothing else.
 func (a *Agent) activateStandby(local *localReplica, reason store.ClaimReason) {
