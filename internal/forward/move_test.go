@@ -10,6 +10,7 @@ import (
 	"github.com/pion/rtcp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/overload"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 	"github.com/wovenleaf/rsfu/internal/rtc/table"
@@ -473,6 +474,25 @@ func TestPrecautionsOfATakeoverDoNotDelayItsOutage(t *testing.T) {
 	}
 	s.requireUninterrupted(func() { s.crashAndTakeOver(260 * time.Millisecond) })
 	require.Equal(t, 3*(2+3), advanceCount, "the video's first flight is doubled")
+}
+
+func TestOutageIsPacedForASubscriberWhosePathHasQueued(t *testing.T) {
+	t.Parallel()
+	var largestBursts [2]int
+	for index := range largestBursts {
+		s, counts := newMoveSimulation(t, 1, 0), map[time.Time]int{}
+		s.active.router.peers[peerKey{transportID: 1}].session.Estimator.RestoreBurstCapacity(congestion.BurstCapacity{Bitrate: 1, HasQueued: index == 1})
+		s.runFor(1200 * time.Millisecond)
+		s.subscribers[0].isLost = func(datagram []byte) bool {
+			if datagram[1] != advancePayloadType && transport.ReadSSRC(datagram) == 200 {
+				counts[s.now]++
+				largestBursts[index] = max(largestBursts[index], counts[s.now])
+			}
+			return false
+		}
+		s.requireUninterrupted(func() { s.crashAndTakeOver(260 * time.Millisecond) })
+	}
+	require.Less(t, 3*largestBursts[1], largestBursts[0])
 }
 
 func TestOverloadedOwnerPostponesItsReclaim(t *testing.T) {

@@ -38,7 +38,7 @@ func (p *peer) startPacer() {
 func (r *router) schedulePacers() {
 	r.isPacing = false
 	r.pacedPeers = slices.DeleteFunc(r.pacedPeers, func(p *peer) bool {
-		if p.isClosed || !p.session.Estimator.IsLimited() && !p.pacer.HasPackets() {
+		if p.isClosed || !p.session.Estimator.IsLimited() && !p.pacer.HasPackets() && !p.catchUp.IsActive(r.now) {
 			p.pacer = nil
 			return true
 		}
@@ -63,6 +63,9 @@ func (p *peer) paceVideo(sender *rtpstream.Sender, packet rtpstream.Packet) {
 func (p *peer) sendPacedQueue(w *worker) {
 	now := p.router.now
 	bitrate, needsPadding := p.session.Estimator.GetPacingBitrate(now)
+	if !p.session.Estimator.IsLimited() {
+		bitrate = p.catchUp.CapBitrate(now, bitrate)
+	}
 	p.pacer.SetBitrate(now, bitrate)
 	// The video queue has the packets that preceded the limit in this batch.
 	for _, queue := range [...]*[]queuedPacket{&p.queue.audio, &p.queue.video} {

@@ -23,9 +23,10 @@ type peer struct {
 	repairHorizon time.Duration
 	session       *transport.Session
 	address       clientAddress
-	// pacer is nil unless the link is limited, or was until recently.
-	pacer *pacing.Pacer
-	queue sendQueue
+	// pacer is nil unless the link is limited or catchUp is active, or was until recently.
+	pacer   *pacing.Pacer
+	catchUp pacing.CatchUp
+	queue   sendQueue
 	// mirror is nil unless the transport may move and has keys.
 	mirror *peerMirror
 	// group is that of the table's entry, already while applyEntry runs.

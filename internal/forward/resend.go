@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
+	"github.com/wovenleaf/rsfu/internal/rtc/pacing"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
@@ -15,6 +16,8 @@ const (
 	lossyHorizon = 500 * time.Millisecond
 	// lossDetectionTime covers the frame interval after which a receiver sees a gap, and its wait for reordering.
 	lossDetectionTime = 100 * time.Millisecond
+	// maxUnpacedBitrate, in bits per second, makes an outage of 300 ms a burst of 100 kB.
+	maxUnpacedBitrate = 2_600_000
 )
 
 // openRepair is the lowest packet of a video whose retransmission a subscriber may lose, and request again until expiresAt.
@@ -105,4 +108,19 @@ func (g *grantedStream) countAdvanceCopies() int {
 		return 2
 	}
 	return 1
+}
+
+// startCatchUp paces the video of a subscriber whose outage is large, or on whose path bursts have queued. Its audio does not wait.
+func (p *peer) startCatchUp(inherited *inheritedPeer) {
+	var streamBitrate float64
+	for d := range inherited.continued {
+		if u := d.track.source; u != nil && u.outage != nil {
+			streamBitrate += u.outage.bitrate
+		}
+	}
+	capacity := inherited.burstCapacity
+	if p.session.Estimator.RestoreBurstCapacity(capacity); capacity.HasQueued || streamBitrate > maxUnpacedBitrate {
+		p.catchUp = pacing.NewCatchUp(p.router.now, float64(capacity.Bitrate), streamBitrate)
+		p.startPacer()
+	}
 }

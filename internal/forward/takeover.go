@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/layers"
 	"github.com/wovenleaf/rsfu/internal/rtc/mirror"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
@@ -27,9 +28,10 @@ type takeover struct {
 // inheritedPeer is what a peer needs of a takeover when its client reaches this replica.
 type inheritedPeer struct {
 	inheritedAt time.Time
-	// previousFeedbackSSRC and limit are those of the previous replica's transport.Link.
+	// previousFeedbackSSRC, limit and burstCapacity are those of the previous replica's transport.Link.
 	previousFeedbackSSRC uint32
 	limit                float64
+	burstCapacity        congestion.BurstCapacity
 	// continued has the first source index of each downlink that continues its pin.
 	continued map[*downlink]uint64
 }
@@ -70,7 +72,8 @@ func (t *takeover) adoptTransport(p *peer, inheritance *mirror.Inheritance) (isA
 	}
 	m.addPeer(p, mirrored)
 	p.mirror.isInherited, p.mirror.inherited = true, &inheritedPeer{
-		inheritedAt: t.router.now, previousFeedbackSSRC: inheritance.Link.FeedbackSSRC, limit: float64(inheritance.Link.Limit), continued: map[*downlink]uint64{},
+		inheritedAt: t.router.now, previousFeedbackSSRC: inheritance.Link.FeedbackSSRC, continued: map[*downlink]uint64{},
+		limit: float64(inheritance.Link.Limit), burstCapacity: inheritance.Link.BurstCapacity,
 	}
 	for _, stream := range mirrored.ListStreams() {
 		g := p.mirror.addGrant(stream.SSRC(), stream)
@@ -205,6 +208,7 @@ func (p *peer) resumeContinuedStreams() (isContinued bool) {
 		p.startPacer()
 		p.allocateBandwidth()
 	}
+	p.startCatchUp(inherited)
 	for _, d := range p.downlinks {
 		firstIndex, isPinned := inherited.continued[d]
 		if isPinned && !d.IsWaiting() && d.track.source != nil && d.canSend() && r.now.Sub(inherited.inheritedAt) < maxReplayAge {

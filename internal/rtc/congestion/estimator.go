@@ -38,6 +38,7 @@ type Estimator struct {
 	verifier  limitVerifier
 	horizon   repairHorizon
 	delivery  deliveryMeter
+	bursts    burstCapacityMeter
 	revocable revocableLimit
 	// feedbackDelay is the age of the newest packet in the last feedback.
 	feedbackDelay time.Duration
@@ -122,6 +123,7 @@ func (e *Estimator) addReport(now time.Time, sent sentPacket, report packetRepor
 		e.reported.lostCount++
 	} else {
 		e.reported.receivedCount++
+		e.bursts.addArrival(sent, wrapTime(report.arrivalTime))
 	}
 	if e.probe.isRunning() {
 		if e.probe.addReport(sent, report) {

@@ -172,6 +172,8 @@ func visitLink(c *coder, link *transport.Link) {
 	visitDuration(c, &link.FeedbackClock)
 	visitDuration(c, &link.RoundTripTime)
 	visitInteger(c, &link.Limit)
+	visitInteger(c, &link.BurstCapacity.Bitrate)
+	visitBool(c, &link.BurstCapacity.HasQueued)
 	visitList(c, &link.Windows, func(c *coder, window *transport.Window) {
 		if visitInteger(c, &window.Kind); window.Kind >= transport.WindowKindCount {
 			c.fail()

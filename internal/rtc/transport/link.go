@@ -3,6 +3,7 @@ package transport
 import (
 	"time"
 
+	"github.com/wovenleaf/rsfu/internal/rtc/congestion"
 	"github.com/wovenleaf/rsfu/internal/rtc/rtpstream"
 )
 
@@ -21,8 +22,9 @@ type Link struct {
 	// FeedbackClock is the arrival time that transport-wide feedback would report.
 	FeedbackClock, RoundTripTime time.Duration
 	// Limit is the Estimator's in bits per second, or 0 for none.
-	Limit   uint64
-	Windows []Window
+	Limit         uint64
+	BurstCapacity congestion.BurstCapacity
+	Windows       []Window
 }
 
 // Window is the end of the replay window of an SSRC that is no open stream.
@@ -51,7 +53,7 @@ func (s *Session) listWindowHistories() [WindowKindCount]*windowHistory {
 func (s *Session) GetLink(now time.Time) Link {
 	link := Link{
 		FeedbackSSRC: s.feedbackSSRC, NextTransportNumber: s.Estimator.GetNextNumber(),
-		FeedbackClock: s.arrivals.GetClock(now), RoundTripTime: s.RoundTripTime,
+		FeedbackClock: s.arrivals.GetClock(now), RoundTripTime: s.RoundTripTime, BurstCapacity: s.Estimator.GetBurstCapacity(),
 	}
 	if s.Estimator.IsLimited() {
 		link.Limit = uint64(s.Estimator.Limit())
@@ -64,7 +66,7 @@ func (s *Session) GetLink(now time.Time) Link {
 	return link
 }
 
-// ContinueLink takes the result that another node's GetLink had at takenAt, except for its FeedbackSSRC and Limit. It must
+// ContinueLink takes the result that another node's GetLink had at takenAt, except for its FeedbackSSRC, Limit and BurstCapacity. It must
 // precede all packets.
 func (s *Session) ContinueLink(takenAt time.Time, link Link) {
 	s.RoundTripTime = link.RoundTripTime

@@ -81,9 +81,8 @@ type Conn struct {
 	state State
 	path  path
 	// node is the one to which the transport sends.
-	node *Node
-	// movedAt is when it last changed to a standby.
-	movedAt time.Time
+	node     *Node
+	resender resender
 	// standby is nil without SetStandby.
 	standby *standbyPath
 	session *transport.Session

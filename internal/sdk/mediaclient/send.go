@@ -178,10 +178,20 @@ func (c *Conn) pollTailProbes(now time.Time) (trackIDs []string) {
 }
 
 func (c *Conn) sendPacket(now time.Time, s *sender, packet rtpstream.Packet) {
-	if datagram := c.session.EncryptRTP(now, c.path.Reserve(), s.Sender, packet); datagram != nil {
+	if pacer := c.resender.pacer; pacer != nil {
+		if s.Stream().IsVideo() && pacer.HasPackets() && c.resender.queuePacket(now, s, packet) {
+			return
+		}
+		pacer.ChargePacket(now, len(packet.Payload))
+	}
+	c.encryptAndWrite(now, s.Sender, packet)
+}
+
+func (c *Conn) encryptAndWrite(now time.Time, s *rtpstream.Sender, packet rtpstream.Packet) {
+	if datagram := c.session.EncryptRTP(now, c.path.Reserve(), s, packet); datagram != nil {
 		c.path.writeRTP(now, icetcp.ClassifyStream(s.Stream()), datagram)
 		if !c.path.isTCP {
-			c.session.WriteRedundancy(s.Sender, packet, datagram, &c.path)
+			c.session.WriteRedundancy(s, packet, datagram, &c.path)
 		}
 	}
 }
@@ -195,6 +205,9 @@ func (c *Conn) openSender(stream table.Stream) *sender {
 
 func (c *Conn) closeSender(s *sender) {
 	delete(c.sendersByTrack, s.Stream().GetName())
+	if pacer := c.resender.pacer; pacer != nil {
+		pacer.RemoveStream(s.Sender)
+	}
 	c.session.CloseSender(s.Sender)
 }
 
@@ -211,12 +224,7 @@ func (c *Conn) requestKeyframe(s *sender) {
 func (c *Conn) serveRequests(now time.Time, feedback transport.Feedback) {
 	for ssrc, sequenceNumber := range feedback.LostPackets {
 		if s := c.senders[ssrc]; s != nil {
-			if packet, ok := s.Retransmit(now, sequenceNumber, &s.cache, &c.session.RetransmissionBudget); ok {
-				if s.Stream().IsVideo() && now.Sub(c.movedAt) < outageRepairPeriod {
-					packet.ProtectOnLongPath(c.session.RoundTripTime)
-				}
-				c.sendPacket(now, s, packet)
-			}
+			c.retransmitPacket(now, s, sequenceNumber)
 		}
 	}
 	for _, ssrc := range feedback.KeyframeSSRCs {

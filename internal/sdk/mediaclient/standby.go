@@ -14,9 +14,6 @@ import (
 // standbyCheckInterval is just below two consent intervals, so that a standby's check shares a wakeup with the server's.
 const standbyCheckInterval = 2*consentInterval - 100*time.Millisecond
 
-// outageRepairPeriod is how long after a move the requests are for the packets of its outage.
-const outageRepairPeriod = 500 * time.Millisecond
-
 // Node is a server that can continue a transport.
 type Node struct {
 	// Name is returned by GetSourceName. URL is only passed to the callbacks.
@@ -194,14 +191,13 @@ func (c *Conn) receiveStandbyDatagram(s *standbyPath, socket net.Conn, datagram 
 
 // promoteStandby makes the standby's socket the transport's. The caller holds the mutex.
 func (c *Conn) promoteStandby() {
-	s, p := c.standby, &c.path
-	c.standby, c.movedAt = nil, time.Now()
-	c.node = &s.node
+	s, p, now := c.standby, &c.path, time.Now()
+	c.standby, c.node = nil, &s.node
 	c.config.Remote.Candidates, p.candidateIndex, p.dialAt = s.node.Candidates, s.candidateIndex, time.Time{}
-	c.adoptSocket(s.socket, s.closeSocket)
+	c.keepPathMeasurements(now, func() { c.adoptSocket(s.socket, s.closeSocket) })
 	for _, inbound := range c.receivers {
-		if inbound.RepeatRequests(c.movedAt); inbound.IsRepairing() {
-			c.feedbackAt = c.movedAt
+		if inbound.RepeatRequests(now); inbound.IsRepairing() {
+			c.feedbackAt = now
 		}
 	}
 	if s.isAnswered {
