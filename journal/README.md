@@ -148,6 +148,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Spreading the load generator over processes](decisions/load-generator-processes.md)
 - [Merging the reports of many generators](decisions/merging-generators.md)
 - [Running the checks side by side](decisions/parallel-ci.md)
+- [Making one run of the checks reliable: injected stalls, and the tests that changed](decisions/reliable-ci.md)
 - [An independent check of the promises](decisions/independent-check.md)
 - [An independent check of changed tests](decisions/independent-check-of-changed-tests.md)
 - [A second independent check of changed tests](decisions/independent-check-of-changed-tests-2.md)

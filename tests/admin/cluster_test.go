@@ -6,11 +6,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wovenleaf/rsfu/internal/server/admin"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
@@ -22,7 +24,7 @@ var (
 	waitUntil, newContext = waiter.WaitUntil, waiter.NewContext
 )
 
-// testCluster has three nodes and one store member. Its room starts on node 0, and commands go to node 2.
+// testCluster has three nodes and one store member. Its room starts on node 0, and commands go to node 2 while that runs.
 type testCluster struct {
 	*localcluster.Cluster
 	t         *testing.T
@@ -44,9 +46,22 @@ func startClusterWithConfig(t *testing.T, config localcluster.Config) *testClust
 	return c
 }
 
+func (c *testCluster) selectAdminURL() string {
+	if len(c.Nodes) > 2 && c.Nodes[2].IsRunning() {
+		return c.Nodes[2].AdminURL
+	}
+	return c.Nodes[0].AdminURL
+}
+
+// findOwner returns the room's node, which is node 0 until a fault or a stall of the machine moves the room.
+func (c *testCluster) findOwner() *localcluster.Node {
+	name := runJSONCommand[admin.Room](c, "room", "show", roomName).Node
+	return c.Nodes[slices.IndexFunc(c.Nodes, func(node *localcluster.Node) bool { return node.Name == name })]
+}
+
 func (c *testCluster) attemptCommand(arguments ...string) (output string, err error) {
 	command := exec.CommandContext(newContext(c.t), clustertest.BuildBinary(c.t), arguments...)
-	command.Env = []string{"RSFU_KEY_FILE=" + c.KeyPath, "RSFU_ADMIN_URL=" + c.Nodes[2].AdminURL, "RSFU_ADMIN_TOKEN_FILE=" + c.tokenPath}
+	command.Env = []string{"RSFU_KEY_FILE=" + c.KeyPath, "RSFU_ADMIN_URL=" + c.selectAdminURL(), "RSFU_ADMIN_TOKEN_FILE=" + c.tokenPath}
 	combined, err := command.CombinedOutput()
 	return string(combined), err
 }

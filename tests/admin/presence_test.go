@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/client"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 )
 
 // blockableConn discards what is written while isBlocked is set.
@@ -36,7 +37,8 @@ func (p *participant) dialNode(ctx context.Context, network, address string) (ne
 func TestMediaKeepsASessionWithoutSignalingAndCanBeMuted(t *testing.T) {
 	// Without media, the session would expire after 7 s: the silence timeout, the window and the reconnect allowance.
 	const blockDuration = 9 * time.Second
-	c := startCluster(t, "--resume-window=1s")
+	// A client without signaling cannot follow a move, and with one node no stall causes one.
+	c := startClusterWithConfig(t, localcluster.Config{NodeCount: 1, NodeArguments: []string{"--resume-window=1s"}})
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
 	student.waitForAudioFrom(tutor)
 	tutor.waitForAudioFrom(student)

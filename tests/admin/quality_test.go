@@ -28,10 +28,10 @@ func TestQualityOfASessionOutlastsACrashOfItsNode(t *testing.T) {
 	require.Positive(t, before.Current.RoundTripMs)
 	require.Regexp(t, `student +\S+ +\d+ms +\S+% +\S+% `, c.runCommand("room", "quality", roomName))
 
-	c.Nodes[0].Kill()
+	c.findOwner().Kill()
 	waitUntil(t, "the next node has continued the summary", func() bool {
 		after = runJSONCommand[[]admin.ParticipantQuality](c, "room", "quality", roomName)[0]
-		return after.Summary.MoveCount > 0
+		return after.Summary.MoveCount > before.Summary.MoveCount
 	})
 	require.NoError(t, student.Leave(newContext(t)))
 	r.receiveUntil(c, 7, http.StatusOK)

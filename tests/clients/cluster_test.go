@@ -33,8 +33,20 @@ type testCluster struct {
 
 func startCluster(t *testing.T, nodeArguments ...string) *testCluster {
 	t.Parallel()
+	return startExclusiveCluster(t, localcluster.Config{NodeArguments: nodeArguments})
+}
+
+// startSingleNode is for a client that cannot follow a move, such as a rawSocket. With one node, no stall of the machine causes one.
+func startSingleNode(t *testing.T) *testCluster {
+	t.Parallel()
+	return startExclusiveCluster(t, localcluster.Config{NodeCount: 1})
+}
+
+// startExclusiveCluster is for a test that saturates the cores, which therefore runs beside no other.
+func startExclusiveCluster(t *testing.T, config localcluster.Config) *testCluster {
 	c := &testCluster{t: t, gates: clustertest.NewGates(t)}
-	c.Cluster = clustertest.Start(t, localcluster.Config{StoreMemberCount: 1, NodeArguments: nodeArguments, Router: c.gates})
+	config.StoreMemberCount, config.Router = 1, c.gates
+	c.Cluster = clustertest.Start(t, config)
 	return c
 }
 

@@ -24,7 +24,7 @@ import (
 )
 
 func TestInvalidMessagesAffectNobodyElse(t *testing.T) {
-	c := startCluster(t)
+	c := startSingleNode(t)
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
 	encodeHello := func(hello protocol.Hello) string {
 		hello.Secret, hello.Generation = rand.Text(), 1
@@ -93,7 +93,7 @@ func TestInvalidDatagramsAreDroppedAndCounted(t *testing.T) {
 }
 
 func TestClientThatStopsReadingIsDisconnected(t *testing.T) {
-	c := startCluster(t)
+	c := startSingleNode(t)
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
 	certificate, err := transport.NewCertificate()
 	require.NoError(t, err)

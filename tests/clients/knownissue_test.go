@@ -16,7 +16,7 @@ import (
 
 func TestKnownIssueGStreamerFailsOnAReusedSection(t *testing.T) {
 	requireStacks(t)
-	c := startCluster(t)
+	c := startSingleNode(t)
 	gstreamer := startStackPeer(t, "gstreamer")
 	gstreamer.joinRoom(c, "gstreamer", gstreamer.readDescription())
 	first := c.joinParticipant("first")

@@ -15,6 +15,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/rtc/codec"
 	"github.com/wovenleaf/rsfu/internal/rtc/sdp"
 	"github.com/wovenleaf/rsfu/internal/rtc/transport"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/protocol"
 )
 
@@ -57,7 +58,8 @@ func (c *testCluster) floodWithOffers(identity string, sectionCount int, readInt
 func TestClientsThatReadSlowlyOrNeverStayWithinAMemoryLimit(t *testing.T) {
 	const clientCount, limitBytes = 22, 1 << 30
 	incrementID := func(offer *protocol.Offer) { offer.ID++ }
-	c := startCluster(t)
+	// With one node, the room cannot leave the process that has the limit.
+	c := startExclusiveCluster(t, localcluster.Config{NodeCount: 1})
 	tutor, student := c.joinParticipant("tutor"), c.joinParticipant("student")
 	require.NoError(t, unix.Prlimit(c.Nodes[0].GetPID(), unix.RLIMIT_DATA, &unix.Rlimit{Cur: limitBytes, Max: limitBytes}, nil))
 	// The node limits incoming bytes, so only smaller offers are answered faster than this client reads.

@@ -98,7 +98,7 @@ func TestPionPublishesAndReceivesWithTheMandatorySRTPProfile(t *testing.T) {
 }
 
 func testPionPublishesAndReceives(t *testing.T, profiles ...dtls.SRTPProtectionProfile) {
-	c := startCluster(t)
+	c := startSingleNode(t)
 	tutor, peer := c.joinParticipant("tutor"), newPionPeer(t, profiles...)
 	audio, video := peer.addTrack(webrtc.MimeTypeOpus, "microphone"), peer.addTrack(webrtc.MimeTypeVP8, "camera")
 	offer, err := peer.CreateOffer(nil)
@@ -114,7 +114,7 @@ func testPionPublishesAndReceives(t *testing.T, profiles ...dtls.SRTPProtectionP
 }
 
 func TestPionAnswersTheFirstOffer(t *testing.T) {
-	c := startCluster(t)
+	c := startSingleNode(t)
 	c.joinParticipant("tutor")
 	peer, hello := newPionPeer(t), c.buildJoin("pion")
 	hello.Join.AutoSubscribe = true
@@ -123,7 +123,7 @@ func TestPionAnswersTheFirstOffer(t *testing.T) {
 }
 
 func TestPionConnectsOnAnIdleSectionAndThenReceives(t *testing.T) {
-	c := startCluster(t)
+	c := startSingleNode(t)
 	peer, hello := newPionPeer(t), c.buildJoin("pion")
 	hello.Join.AutoSubscribe = true
 	socket := c.joinSocket(hello)
@@ -136,7 +136,7 @@ func TestPionConnectsOnAnIdleSectionAndThenReceives(t *testing.T) {
 }
 
 func TestPionReceivesOnASectionThatWasIdleInTwoOffers(t *testing.T) {
-	c := startCluster(t)
+	c := startSingleNode(t)
 	tutor, peer, hello := c.joinParticipant("tutor"), newPionPeer(t), c.buildJoin("pion")
 	hello.Join.AutoSubscribe = true
 	socket := c.joinSocket(hello)

@@ -32,7 +32,7 @@ func TestSignalingWithoutMediaIsNotReportedAsRecovery(t *testing.T) {
 }
 
 func TestSlowFirstReconnectDoesNotDisplaceTheSecond(t *testing.T) {
-	c := startCluster(t)
+	c := startSingleNode(t)
 	join := c.buildJoin("student", protocol.Track{ID: "microphone", Kind: protocol.KindAudio})
 	c.joinSocket(join)
 	buildResume := func(generation uint64) *protocol.Hello {
@@ -47,7 +47,7 @@ func TestSlowFirstReconnectDoesNotDisplaceTheSecond(t *testing.T) {
 }
 
 func TestJoinOnAnOlderConnectionDoesNotReplaceTheSession(t *testing.T) {
-	c := startCluster(t)
+	c := startSingleNode(t)
 	delayed := c.dialSocket()
 	current := c.joinSocket(c.buildJoin("student"))
 	join := c.buildJoin("student")

@@ -98,7 +98,7 @@ func requireStacks(t *testing.T) {
 
 func TestGStreamerAndAiortcDecodeEachOthersTracks(t *testing.T) {
 	requireStacks(t)
-	c := startCluster(t)
+	c := startSingleNode(t)
 	gstreamer, aiortc := startStackPeer(t, "gstreamer"), startStackPeer(t, "aiortc")
 	gstreamerOffer, aiortcOffer := gstreamer.readDescription(), aiortc.readDescription()
 	gstreamer.joinRoom(c, "gstreamer", gstreamerOffer)

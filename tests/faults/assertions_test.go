@@ -97,12 +97,47 @@ func assertMessagesChecked(t *testing.T, run *completedRun) {
 	assert.Greater(t, run.countCases(attributeCheck), 50, "attribute changes and joins with attributes")
 }
 
-// assertAllRestored applies to a scenario whose only fault with that action affects every participant.
+// countAffectedParticipants returns how many were attached to the node of the first fault with action, when that began.
+func (r *completedRun) countAffectedParticipants(t *testing.T, action scenario.Action) (affectedCount int) {
+	recorded, _ := r.readFirstRoom(t)
+	fault := recorded.Faults[slices.IndexFunc(recorded.Faults, func(fault history.Fault) bool { return fault.Action == string(action) })]
+	for index := range recorded.Rooms {
+		records, err := history.ReadRoom(r.historyDirectory, recorded, index)
+		require.NoError(t, err)
+		nodeNames := map[int]string{}
+		for _, record := range records {
+			if received := record.Received; received != nil && received.Welcome != nil && received.Epoch != 0 && record.Time < fault.Start {
+				nodeNames[record.Client] = received.Welcome.Node.Name
+			}
+		}
+		for _, name := range nodeNames {
+			if name == fault.Node {
+				affectedCount++
+			}
+		}
+	}
+	return affectedCount
+}
+
+// assertAllRestored applies to a scenario that starts every room on one node, and whose only fault with that action hits the
+// busiest node. That fault affects every participant, unless a stall of the machine has moved rooms before it.
 func assertAllRestored(action scenario.Action) assertion {
 	return func(t *testing.T, run *completedRun) {
-		assert.Equal(t, run.Participants, run.countRestoreSamples(string(action)), "restore samples of %s", action)
-		assert.GreaterOrEqual(t, run.Resumes, run.Participants, "resumes")
+		affectedCount := run.countAffectedParticipants(t, action)
+		assert.GreaterOrEqual(t, affectedCount, run.Participants/run.input.Cluster.NodeCount, "participants on the busiest node")
+		t.Logf("%s affected %d of %d participants", action, affectedCount, run.Participants)
+		assertRestoreCount(t, run, action, affectedCount)
 	}
+}
+
+// assertRegionRestored applies to a scenario that pauses the region of every room.
+func assertRegionRestored(t *testing.T, run *completedRun) {
+	assertRestoreCount(t, run, scenario.PauseNode, run.Participants)
+}
+
+func assertRestoreCount(t *testing.T, run *completedRun, action scenario.Action, expected int) {
+	assert.Equal(t, expected, run.countRestoreSamples(string(action)), "restore samples of %s", action)
+	assert.GreaterOrEqual(t, run.Resumes, expected, "resumes")
 }
 
 // assertRestoreSamplesCoverFaults applies to faults of the busiest node, which has at least the mean

@@ -34,13 +34,15 @@ type testCase struct {
 	// name selects testdata/<name>.yaml, or a built-in scenario if isBuiltIn is set.
 	name      string
 	isBuiltIn bool
+	// isExclusive runs the scenario beside no other, because its joins use all cores for seconds.
+	isExclusive bool
 	// assertions apply in addition to assertPromisesHeld and assertFaultsInjected.
 	assertions []assertion
 	// extend, if set, converts the scenario to its form for -full.
 	extend func(*scenario.Scenario)
 }
 
-// testCases start in this order. The longest come first, which minimizes the total time.
+// testCases start in this order. The longest come first and the exclusive ones last, which minimizes the total time.
 var testCases = []testCase{
 	{name: "interrupted-moves", isBuiltIn: true, assertions: []assertion{assertTakeover, assertHandover, assertDurabilityChecked}},
 	{name: "stale-owner-with-quorum", assertions: []assertion{assertTakeover, assertMoveBeforePartitionEnds}},
@@ -48,7 +50,7 @@ var testCases = []testCase{
 	{name: "store-outage", assertions: []assertion{assertNoInterruption}, extend: extendStoreOutage},
 	{name: "repeated-restarts", assertions: []assertion{assertTakeover, assertHandover, assertRestoreSamplesCoverFaults}, extend: repeatRestarts},
 	{name: "messages", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertMessagesChecked}},
-	{name: "lost-region", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PauseNode)}},
+	{name: "lost-region", assertions: []assertion{assertTakeover, assertRegionRestored}},
 	{name: "network-switches", assertions: []assertion{assertSwitchesResumed}},
 	{name: "blocked-udp", assertions: []assertion{assertTakeover, assertAllRestored(scenario.KillNode), assertMediaWhileUDPBlocked}},
 	{name: "limited-bandwidth", assertions: []assertion{assertVideoPausedAndResumed, assertAllPublicationsTimed}},
@@ -57,17 +59,17 @@ var testCases = []testCase{
 	{name: "paused-store-members"},
 	{name: "owner-unreachable-by-clients", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "continuous-renegotiation", assertions: []assertion{assertCollisionsSettled}},
-	{name: "change-storm", assertions: []assertion{assertCollisionsSettled}},
 	{name: "paused-owner", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PauseNode)}},
 	{name: "owner-partitioned-from-store", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "full-partition", assertions: []assertion{assertTakeover, assertAllRestored(scenario.PartitionNode)}},
 	{name: "owner-crash", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertAllRestored(scenario.KillNode)}},
 	{name: "moving-transports", assertions: []assertion{assertTakeover, assertHandover, assertTransportsMoved}},
-	{name: "large-room", assertions: []assertion{assertTakeover, assertAudioSelected, assertAllRestored(scenario.KillNode)}},
 	{name: "wiped-store-member", assertions: []assertion{assertDurabilityChecked}},
 	{name: "killed-store-leader", assertions: []assertion{assertDurabilityChecked}},
 	{name: "owner-restart", assertions: []assertion{assertHandover, assertAllRestored(scenario.RestartNode)}},
 	{name: "stale-writes", assertions: []assertion{assertTakeover, assertStaleWritesRefused}},
+	{name: "change-storm", isExclusive: true, assertions: []assertion{assertCollisionsSettled}},
+	{name: "large-room", isExclusive: true, assertions: []assertion{assertTakeover, assertAudioSelected, assertAllRestored(scenario.KillNode)}},
 }
 
 func TestScenarios(t *testing.T) {
@@ -76,6 +78,11 @@ func TestScenarios(t *testing.T) {
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentScenarios)
 	for _, test := range testCases {
+		if test.isExclusive {
+			require.NoError(t, group.Wait())
+			t.Run(test.name, func(t *testing.T) { runTestCase(t, test, binary) })
+			continue
+		}
 		group.Go(func() error {
 			t.Run(test.name, func(t *testing.T) { runTestCase(t, test, binary) })
 			return nil

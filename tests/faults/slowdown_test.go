@@ -33,12 +33,13 @@ func runScenarioText(t *testing.T, text string) (report.Report, []history.Fault)
 
 func TestFaultsFindTheirNodeByRoleAndTheReportCountsTheReaction(t *testing.T) {
 	t.Parallel()
-	result, faults := runScenarioText(t, `{duration: 9s, cluster: {nodes: 3, store_members: 1},
+	// The steady rates need several samples before the first fault, because an idle cluster can have a second without store traffic.
+	result, faults := runScenarioText(t, `{duration: 11s, cluster: {nodes: 3, store_members: 1},
 		rooms: [{name: call, size: 2, node: 1, join_over: 0s, publish: {audio: 1}}],
 		events: [
-			{at: 2s, action: starve_node, node: {standby_of: call-0}, cores: 8, for: 100ms},
-			{at: 3s, action: kill_node, node: {owner_of: call-0}},
-			{at: 6s, action: starve_node, node: {owner_of: call-0}, cores: 8, for: 100ms}]}`)
+			{at: 4s, action: starve_node, node: {standby_of: call-0}, cores: 8, for: 100ms},
+			{at: 5s, action: kill_node, node: {owner_of: call-0}},
+			{at: 8s, action: starve_node, node: {owner_of: call-0}, cores: 8, for: 100ms}]}`)
 	require.Len(t, faults, 3)
 	assert.NotEqual(t, "node-1", faults[0].Node)
 	assert.Equal(t, "node-1", faults[1].Node)

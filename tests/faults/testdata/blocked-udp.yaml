@@ -10,5 +10,5 @@ rooms:
   - {<<: *pair, name: blocked-changes, network: {udp_blocked: true}, changes_per_minute: 60}
 events:
   - {at: 1s, action: switch_network, rooms: switching, fraction: 0.5, udp_blocked: true}
-  - {at: 6s, action: kill_node, node: 0}
+  - {at: 6s, action: kill_node, node: busiest}
   - {at: 14s, action: switch_network, rooms: switching, fraction: 1, udp_blocked: false}

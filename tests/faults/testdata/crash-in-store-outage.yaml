@@ -10,6 +10,6 @@ rooms:
   - {<<: *steady, name: pending-changes}
 events:
   - {at: 4s, action: pause_store_member, member: all, for: 8s}
-  - {at: 5s, action: kill_node, node: 0}
+  - {at: 5s, action: kill_node, node: busiest}
   # These requests can complete only after the outage.
   - {at: 8s, action: change_burst, rooms: pending-changes, fraction: 1, changes: 1}

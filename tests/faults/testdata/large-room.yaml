@@ -8,4 +8,4 @@ rooms:
   - {name: lecture, size: 52, node: 0, join_over: 3s, publish: {audio: 0.35}, muted_audio: 0.15, network: {rtt: 40ms}}
 events:
   - {at: 500ms, action: change_burst, fraction: 0.2, changes: 1, over: 1s}
-  - {at: 4s, action: kill_node, node: 0}
+  - {at: 4s, action: kill_node, node: busiest}

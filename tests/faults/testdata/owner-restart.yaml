@@ -9,4 +9,4 @@ rooms:
   - {name: steady, size: 2, node: 0, join_over: 200ms, publish: {audio: 1, video: 1}, network: {rtt: 80ms}}
 events:
   - {at: 800ms, action: change_burst, rooms: seminar, fraction: 1, changes: 2, over: 400ms}
-  - {at: 1s, action: restart_node, node: 0}
+  - {at: 1s, action: restart_node, node: busiest}

@@ -8,4 +8,4 @@ rooms:
   - {name: seminar, count: 3, size: 4, node: 0, join_over: 200ms, publish: {audio: 1, video: 0.5}, changes_per_minute: 60}
   - {name: steady, size: 2, node: 0, join_over: 200ms, publish: {audio: 1, video: 1}, network: {rtt: 80ms}}
 events:
-  - {at: 1s, action: partition_node, node: 0, for: 12s, from: [clients]}
+  - {at: 1s, action: partition_node, node: busiest, for: 12s, from: [clients]}

@@ -9,6 +9,6 @@ rooms:
   - {name: steady, size: 2, node: 0, join_over: 200ms, publish: {audio: 1, video: 1}, network: {rtt: 80ms}}
 events:
   # The partition delays the owner's last commits until the rooms have moved, so they are stale.
-  - {at: 1s, action: partition_node, node: 0, for: 7s, from: [store]}
+  - {at: 1s, action: partition_node, node: busiest, for: 7s, from: [store]}
   - {at: 1020ms, action: change_burst, rooms: seminar, fraction: 1, changes: 2, over: 400ms}
-  - {at: 1300ms, action: pause_node, node: 0, for: 7s}
+  - {at: 1300ms, action: pause_node, node: busiest, for: 7s}

@@ -8,4 +8,4 @@ rooms:
   - {name: seminar, size: 4, node: 0, join_over: 200ms, publish: {audio: 1, video: 1}, changes_per_minute: 10}
 events:
   - {at: 1s, action: disconnect_clients, fraction: 0.25, for: 48s}
-  - {at: 8s, action: kill_node, node: 0}
+  - {at: 8s, action: kill_node, node: busiest}

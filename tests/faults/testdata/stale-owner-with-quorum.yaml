@@ -7,4 +7,4 @@ media:
 rooms:
   - {name: seminar, size: 3, node: 0, standby: false, join_over: 200ms, publish: {audio: 1}, changes_per_minute: 60}
 events:
-  - {at: 1s, action: partition_node, node: 0, for: 12s, from: [store, peers]}
+  - {at: 1s, action: partition_node, node: busiest, for: 12s, from: [store, peers]}

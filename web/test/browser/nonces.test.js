@@ -11,6 +11,8 @@ const LOSS_INTERVAL = 11;
 const MIN_LOSS_COUNT = 60;
 
 const fixture = useFixture();
+// A move would replace the connection whose counters these tests compare, and with one node no stall causes one.
+fixture.devArguments = ["--nodes=1"];
 
 /** Audits both directions of `relay`, and then loses every `LOSS_INTERVAL`-th RTP packet of the browser. */
 function startLossAndAudit(relay) {
