@@ -16,7 +16,13 @@ const maxReplayCount = 120
 // HedgeAudio tells the room of a standby that its owner may not have forwarded for silence. The room forwards
 // the publishers' copies for hedge.WindowDuration, or until a call with a silence of 0.
 func (r *Room) HedgeAudio(silence time.Duration) {
-	r.submitTask(func() { r.router.hedgeAudio(silence) })
+	r.submitTask(func() {
+		router := r.router
+		wasOpen := router.hedgeWindow.IsOpen(router.now)
+		if router.hedgeAudio(silence); router.hedgeWindow.IsOpen(router.now) != wasOpen {
+			router.nextMaintenanceAt = router.now // The node's overload control expects a takeover from the room's report.
+		}
+	})
 }
 
 func (r *router) hedgeAudio(silence time.Duration) {

@@ -448,12 +448,13 @@ func TestOverloadedStandbyResendsOnlyAudio(t *testing.T) {
 	require.Len(t, s.subscribers[0].audio, int(s.publisher.audioCount)-3)
 }
 
-// The hedged audio of a large takeover makes a node reduce its cameras and ration its repairs, however much capacity it has.
+// A large takeover makes a node reduce its cameras and ration its repairs, however much capacity it has.
 func TestPrecautionsOfATakeoverDoNotDelayItsOutage(t *testing.T) {
 	t.Parallel()
 	s, advanceCount := newMoveSimulation(t, 1, 0), 0
 	controller := &s.standby.engine.overload.controller
 	controller.Update(s.now.Add(-overload.UpdateInterval), overload.NodeSample{SpareTime: time.Hour})
+	controller.ReportRoom(s.now, 1000, overload.RoomReport{Clients: overload.ClientCounts{Served: 500, Hedged: 500}})
 	controller.Update(s.now, overload.NodeSample{SentPackets: 10_000, HedgedPackets: 10_000, SpareTime: 2 * time.Hour})
 	require.True(t, controller.GetDirective().RationsRepairs)
 	require.Positive(t, controller.GetDirective().VideoReduction)

@@ -109,6 +109,11 @@ func (r *router) finishReport() {
 		r.room.usage.shedPackets.Add(shedCount)
 		r.engine.usage.shedPackets.Add(shedCount)
 	}
+	if r.hedgeWindow.IsOpen(r.now) {
+		s.report.Clients.Hedged = len(r.peers)
+	} else if r.isActivated() {
+		s.report.Clients.Served = len(r.peers)
+	}
 	s.reportedAt, s.packetsOut = r.now, packetsOut
 	r.sendReport()
 }

@@ -249,3 +249,13 @@ func TestScarceStandbyRefusesCopiesUnlessItHedges(t *testing.T) {
 		require.Equal(t, map[bool]int{false: 1, true: 0}[isHedging], refusalCount)
 	}
 }
+
+func TestStandbyReportsItsClientsAsSoonAsItsOwnerIsLate(t *testing.T) {
+	room := newStandbyRoom(t)
+	room.sendCopies(10)
+	require.Zero(t, room.router.shedding.report.Clients)
+	room.router.nextMaintenanceAt = room.now.Add(time.Hour)
+	room.HedgeAudio(50 * time.Millisecond)
+	room.runBatch(room.next.tasks...)
+	require.Equal(t, overload.ClientCounts{Hedged: len(room.participants)}, room.router.shedding.report.Clients)
+}

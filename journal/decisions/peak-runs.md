@@ -228,6 +228,19 @@ I had planned to keep the cameras reduced for longer, and dropped that for this 
 
 **Question.** Do those three rules end the needless moves? And is a lost zone with `--moving-transport` now no worse than without it, as [the gate](moving-transport.md) requires? The two settings alternate on one set of 27 machines.
 
+One run per row of 18b73934, in this order, 28 core-hours. Times are for people on machines that were not starved. The hosts withheld a little more CPU time in the first row.
+
+| | Crash; pause, p99 | Zone p50; p99 | Zone's audio lost | Moves of untouched rooms | `reclaim` | Video pauses | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `--moving-transport` | 0.61; 0.74 s | 0.54; 2.3 s | 0.6% | 241 | 514 | 21,168 | 1,186 |
+| Default settings | 0.80; 0.87 | 0.47; 1.9 | 1.5% | 0 | 0 | 2,550 | **0** |
+| `--moving-transport` | 0.43; 0.71 | 0.55; 8.3 | 2.4% | 274 | 520 | 19,328 | 2,393 |
+
+With default settings no room moved without a fault. The moving transport saves a third to three quarters of a single fault's keyframes, but each lost standby costs its owner a claim, and the zone is worse.
+
+**Long packets had broken the prediction of a takeover.** It waited for 30,000 hedged packets a second, and an owner that had asked for long packets caused only 13,000 to 21,000. The three survivors that I traced therefore reduced nothing
+until they lost packets, one of them 60%. A standby now counts the clients whose owner is late. That does not depend on the packets' size, and it also works for browsers that send no copies.
+
 ## What stands in the way
 
 **The links.** A survivor of the zone needs 220,000 to 260,000 packets a second with reduced cameras. In run 6, the best links carried 268,000, and a third of them dropped packets from about 210,000 on. The nodes' machines were idle for 40% meanwhile.

@@ -34,6 +34,7 @@ type RoomReport struct {
 	Feedback   Feedback
 	// SavedPacketRate is the number of packets per second that long audio packets save.
 	SavedPacketRate float64
+	Clients         ClientCounts
 	// IsLate and Backlog come from the room's BacklogMeter.
 	IsLate  bool
 	Backlog Backlog
@@ -133,10 +134,9 @@ func (c *Controller) Update(now time.Time, sample NodeSample) {
 	load.elapsed, load.spareShare = elapsed, min(float64(sample.SpareTime-previous.SpareTime)/float64(elapsed), 1)
 	c.cpu.update(now, load, c.rooms, allocation)
 	retransmissionRate := float64(sample.RetransmittedPackets-previous.RetransmittedPackets) / elapsed.Seconds()
-	hedgedRate := float64(sample.HedgedPackets-previous.HedgedPackets) / elapsed.Seconds()
-	repairRate := retransmissionRate + hedgedRate
+	repairRate := retransmissionRate + float64(sample.HedgedPackets-previous.HedgedPackets)/elapsed.Seconds()
 	c.link.update(now, linkSample{sent, retransmissionRate}, c.rooms, allocation, c.directive, &c.reduction)
-	evidence := max(c.cpu.getPressure(), c.link.getPressure(now), predictTakeoverPressure(sent.packets, hedgedRate))
+	evidence := max(c.cpu.getPressure(), c.link.getPressure(now), predictTakeoverPressure(sent.packets, c.countClients(now)))
 	c.reduction.update(now, evidence, c.link.detector.originals.computeMedian().packets, c.link.detector.proven.getRate().packets)
 	c.fullLink.update(now, c.link.detector.hasLastingEvidence(now), c.reduction.getReduction().VideoReduction)
 
@@ -173,6 +173,16 @@ func (c *Controller) collectDemands(now time.Time) (allocation Traffic) {
 		}
 	}
 	return allocation
+}
+
+// countClients omits the hedged clients of a report that may have outlasted its cause.
+func (c *Controller) countClients(now time.Time) (sum ClientCounts) {
+	for _, report := range c.reports {
+		if sum.Served += report.Clients.Served; now.Sub(report.reportedAt) < coincidenceTime {
+			sum.Hedged += report.Clients.Hedged
+		}
+	}
+	return sum
 }
 
 func (c *Controller) isCausedByStall(backlog Backlog) bool {

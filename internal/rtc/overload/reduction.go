@@ -12,8 +12,8 @@ const (
 	restorationInterval = time.Second
 	// The cameras of inherited rooms are reduced takeoverDelay after their hedged audio ends, because they must be measured first.
 	takeoverDelay = 2 * cameraMeasureTime
-	// minTakeoverShare of the output is more hedged audio than one of many partners causes.
-	minTakeoverShare = 0.25
+	// minTakeoverShare of a node's clients is more than it inherits from one of many partners.
+	minTakeoverShare = 0.2
 	// A node that sends fewer than minLongPacketRate packets a second is not overloaded by their number.
 	minLongPacketRate = 10_000
 )
@@ -68,10 +68,14 @@ const (
 	limitPressure
 )
 
-// predictTakeoverPressure takes packets per second. Hedged audio precedes the video of a failed node's rooms by a quarter of a
+// ClientCounts has the clients that a node serves, and those for which it is the standby of an owner whose heartbeats are late.
+type ClientCounts struct{ Served, Hedged int }
+
+// predictTakeoverPressure takes the node's packets per second. Late heartbeats precede the video of a failed node's rooms by a fifth of a
 // second, which is the time that a reduction needs.
-func predictTakeoverPressure(sentRate, hedgedRate float64) pressure {
-	if hedgedRate >= minPacketLimitedRate && hedgedRate >= minTakeoverShare*sentRate {
+func predictTakeoverPressure(sentRate float64, clients ClientCounts) pressure {
+	expectedShare := float64(clients.Hedged) / float64(max(clients.Served, 1))
+	if expectedShare >= minTakeoverShare && sentRate*min(expectedShare, 1) >= minPacketLimitedRate {
 		return takeoverPressure
 	}
 	return noPressure

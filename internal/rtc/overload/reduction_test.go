@@ -74,17 +74,25 @@ func TestStallsThatRecurForFifteenSecondsAreNoFullLink(t *testing.T) {
 	}
 }
 
-func TestHedgedAudioOfALargeTakeoverLowersTheCamerasAtOnce(t *testing.T) {
+func TestLateOwnersOfManyClientsLowerTheCamerasAtOnce(t *testing.T) {
 	t.Parallel()
 	for name, testCase := range map[string]struct {
-		ownRate, hedgedRate uint64
-		expectedReduction   float64
+		sentRate          uint64
+		clients           ClientCounts
+		reportAge         time.Duration
+		expectedReduction float64
 	}{
-		"a zone": {130_000, 60_000, 0.6}, "one of many partners": {300_000, 40_000, 0}, "a small node": {10_000, 10_000, 0},
+		"a zone":               {130_000, ClientCounts{750, 230}, 0, 0.6},
+		"one of many partners": {300_000, ClientCounts{750, 100}, 0, 0},
+		"a small node":         {20_000, ClientCounts{100, 100}, 0, 0},
+		"an empty node":        {3000, ClientCounts{0, 750}, 0, 0},
+		"an old report":        {130_000, ClientCounts{750, 230}, 500 * time.Millisecond, 0},
 	} {
 		var controller Controller
+		now := startTime.Add(time.Second)
 		controller.Update(startTime, NodeSample{})
-		controller.Update(startTime.Add(time.Second), NodeSample{SentPackets: testCase.ownRate + testCase.hedgedRate, HedgedPackets: testCase.hedgedRate})
+		controller.ReportRoom(now.Add(-testCase.reportAge), 1, RoomReport{Clients: testCase.clients})
+		controller.Update(now, NodeSample{SentPackets: testCase.sentRate})
 		assert.InDelta(t, testCase.expectedReduction, controller.GetDirective().VideoReduction, 0, name)
 	}
 }
