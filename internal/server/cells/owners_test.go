@@ -3,6 +3,7 @@ package cells
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -102,7 +103,7 @@ func TestCreationReadsOnlyAfterTheMapHasChanged(t *testing.T) {
 // connectServices makes home answer the calls of s, and returns the URLs that s has called.
 func connectServices(s, home *Service) *[]string {
 	var calledURLs []string
-	s.config.Store = &countingStore{}
+	s.config.Store, s.config.Logger = &countingStore{}, slog.New(slog.DiscardHandler)
 	s.config.CallPeer = func(ctx context.Context, _ time.Duration, peerURL string, input, output any) (err error) {
 		calledURLs = append(calledURLs, peerURL)
 		*output.(*answer), err = home.answerMessage(ctx, input.(message))
@@ -164,4 +165,24 @@ func TestExchangeRepeatsNoListOfNodes(t *testing.T) {
 			require.Equal(t, s.listNodes(), home.copyContact(s.config.Store.ID()).status.Nodes)
 		}
 	}
+}
+
+func TestRunningRoomIsFoundWhileItsHomeIsLost(t *testing.T) {
+	running, _ := newHomeService(t)
+	s := newRetiredService()
+	connectServices(s, running)
+	lostHome := cell.Cell{Name: "lost", StoreID: "3", Weight: 1}
+	s.state.Maps = []cell.Map{{Cells: []cell.Cell{lostHome, {Name: "own", StoreID: "1"}, {Name: "other", StoreID: "2"}}}}
+	findCell := func(at *Service, room string) string {
+		name, err := at.FindRoomCell(t.Context(), room, false)
+		require.NoError(t, err)
+		return name
+	}
+	running.RecordUpdate(buildOwnerUpdate(5, 5, "near"))
+	require.Equal(t, "lost", findCell(s, "algebra"), "while the home answers")
+	s.exchangeStatus(t.Context(), lostHome)
+	require.Equal(t, []string{"other", "lost"}, []string{findCell(s, "algebra"), findCell(s, "geometry")})
+
+	running.state.Maps = s.state.Maps
+	require.Equal(t, []string{"other", "lost"}, []string{findCell(running, "algebra"), findCell(running, "geometry")})
 }

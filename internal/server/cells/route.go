@@ -75,8 +75,18 @@ func newRetryError(cause error) error {
 
 // FindRoomCell implements admin.Cells. The first step to another cell needs no store, so a stalled cell delays only its own rooms.
 func (s *Service) FindRoomCell(ctx context.Context, room string, isRedirected bool) (string, error) {
-	if home := s.GetState().GetMap().SelectHome(room); home != "" && home != s.config.Name && !isRedirected {
-		return home, nil
+	state := s.GetState()
+	home, isFound := state.GetMap().FindCell(state.GetMap().SelectHome(room))
+	if isFound && home.Name != s.config.Name && !isRedirected && s.owners.findOwner(room) == "" {
+		// Only the home records a room that started elsewhere under an earlier map. Such a room must not wait for a lost home.
+		if s.copyContact(home.StoreID).err != nil {
+			for _, other := range state.ListOtherCells() {
+				if s.fetchOwner(ctx, other, room) != "" {
+					return other.Name, nil
+				}
+			}
+		}
+		return home.Name, nil
 	}
 	confirmRead := s.owners.startRead()
 	name, err := s.coordinator.LocateRoom(ctx, room)
