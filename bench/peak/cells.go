@@ -18,9 +18,9 @@ const adminRetryDelay = 500 * time.Millisecond
 
 // runCellsCommand runs several cells in three regions, with real media only on the nodes that fail alone or with their zone.
 type runCellsCommand struct {
-	Layout    string `required:"" type:"existingfile" help:"YAML file with the hosts of each cell and region."`
-	workload  `embed:""`
-	hostFlags `embed:""`
+	Layout       string `required:"" type:"existingfile" help:"YAML file with the hosts of each cell and region."`
+	cellWorkload `embed:""`
+	hostFlags    `embed:""`
 }
 
 // Run is called by kong.
@@ -47,18 +47,20 @@ func (c *runCellsCommand) Run(ctx context.Context) error {
 	if c.Host == l.Cells[0][0].Nodes[0] {
 		tasks.Go(func() error { return h.connectCells(ctx, l) })
 	}
-	tasks.Go(func() error { return h.runProcesses(ctx, h.buildCellServers(l, at), generators) })
+	tasks.Go(func() error {
+		return h.runProcesses(ctx, h.buildCellServers(l, at, c.listCellFaults(l, at.cellIndex)), generators)
+	})
 	return tasks.Wait()
 }
 
-func (h *host) buildCellServers(l cellLayout, at position) (servers []*server) {
+func (h *host) buildCellServers(l cellLayout, at position, faults []fault) (servers []*server) {
 	storeHosts := l.listStoreHosts(at.cellIndex)
 	if at.role == storeRole {
-		return []*server{h.buildMember(storeHosts, at.cellIndex*regionCount+at.regionIndex, l.listCellFaults(at.cellIndex))}
+		return []*server{h.buildMember(storeHosts, at.cellIndex*regionCount+at.regionIndex, faults)}
 	}
 	for _, n := range l.listNodes(at.cellIndex, at.regionIndex) {
 		if n.host == h.Host {
-			servers = append(servers, h.buildNode(n, n.name, storeHosts, l.listCellFaults(at.cellIndex), "--cell", h.cell, "--region", names.FormatRegion(at.regionIndex)))
+			servers = append(servers, h.buildNode(n, n.name, storeHosts, faults, "--cell", h.cell, "--region", names.FormatRegion(at.regionIndex)))
 		}
 	}
 	return servers

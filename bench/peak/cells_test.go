@@ -28,10 +28,10 @@ func buildCellLayout() cellLayout {
 	return l
 }
 
-func parseScenarios(t *testing.T, l cellLayout, host string) (scenarios []*scenario.Scenario) {
+func parseScenarios(t *testing.T, l cellLayout, host string, losesRegion bool) (scenarios []*scenario.Scenario) {
 	at, err := l.findHost(host)
 	require.NoError(t, err)
-	generators, err := workload{RoomScale: 1, MessagesPerMinute: 1}.buildCellGenerators(l, at)
+	generators, err := cellWorkload{workload{RoomScale: 1, MessagesPerMinute: 1}, losesRegion}.buildCellGenerators(l, at)
 	require.NoError(t, err)
 	for _, g := range generators {
 		parsed, err := scenario.Parse(bytes.NewReader(g.scenario))
@@ -44,9 +44,9 @@ func parseScenarios(t *testing.T, l cellLayout, host string) (scenarios []*scena
 func TestTwoHundredNodesGetTheTargetLoad(t *testing.T) {
 	l := buildCellLayout()
 	require.NoError(t, l.validate())
-	scenarios := parseScenarios(t, l, "media-0")
+	scenarios := parseScenarios(t, l, "media-0", false)
 	for siteIndex := range 9 {
-		scenarios = append(scenarios, parseScenarios(t, l, fmt.Sprint("clients-", siteIndex))...)
+		scenarios = append(scenarios, parseScenarios(t, l, fmt.Sprint("clients-", siteIndex), false)...)
 	}
 	var roomCount, participantCount, lectureCount, streamJoinCount int
 	for _, parsed := range scenarios {
@@ -70,15 +70,25 @@ func TestTwoHundredNodesGetTheTargetLoad(t *testing.T) {
 
 func TestEachCellHasOnlyItsOwnFaults(t *testing.T) {
 	l := buildCellLayout()
-	for cellIndex, expected := range []map[time.Duration]int{
-		{nodeCrashAt: 1, cellZoneLossAt: 7}, {regionLossAt: 23}, {storeStallAt: 3, cellLossAt: 71},
+	for _, test := range []struct {
+		cellIndex   int
+		losesRegion bool
+		expected    map[time.Duration]int
+	}{
+		{0, false, map[time.Duration]int{nodeCrashAt: 1, cellZoneLossAt: 7}},
+		{1, false, map[time.Duration]int{}},
+		{2, false, map[time.Duration]int{storeStallAt: 3, lastFaultAt: 71}},
+		{1, true, map[time.Duration]int{lastFaultAt: 23}},
+		{2, true, map[time.Duration]int{storeStallAt: 3, lastFaultAt: 24}},
 	} {
+		cellIndex, expected := test.cellIndex, test.expected
+		faults := cellWorkload{LosesRegion: test.losesRegion}.listCellFaults(l, cellIndex)
 		countByTime := map[time.Duration]int{}
 		for _, site := range l.Cells[cellIndex] {
 			for _, name := range append(slices.Compact(slices.Clone(site.Nodes)), site.Store) {
 				at, err := l.findHost(name)
 				require.NoError(t, err)
-				for _, s := range (&host{hostFlags: hostFlags{Host: name}}).buildCellServers(l, at) {
+				for _, s := range (&host{hostFlags: hostFlags{Host: name}}).buildCellServers(l, at, faults) {
 					for _, f := range s.faults {
 						countByTime[f.at]++
 					}
@@ -87,7 +97,7 @@ func TestEachCellHasOnlyItsOwnFaults(t *testing.T) {
 		}
 		require.Equal(t, expected, countByTime, "injected in cell %d", cellIndex)
 		clear(countByTime)
-		for _, event := range parseScenarios(t, l, l.Cells[cellIndex][0].Clients[0])[0].Events {
+		for _, event := range parseScenarios(t, l, l.Cells[cellIndex][0].Clients[0], test.losesRegion)[0].Events {
 			countByTime[event.At]++
 		}
 		require.Equal(t, expected, countByTime, "recorded in cell %d", cellIndex)

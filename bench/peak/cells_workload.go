@@ -11,22 +11,23 @@ import (
 
 // The times of a run with cells, from the start of its measured phase.
 const (
-	streamAt, streamLength = 10 * time.Second, 65 * time.Second
+	cellsJoinDuration      = 50 * time.Second
+	streamAt, streamLength = 5 * time.Second, 40 * time.Second
 	// A wave of the stream joins within waveInterval, and each of its people stays for streamStay.
 	waveInterval, streamStay       = 5 * time.Second, 10 * time.Second
-	nodeCrashAt                    = 15 * time.Second
-	cellZoneLossAt                 = 25 * time.Second
-	storeStallAt, storeStallLength = 40 * time.Second, 6 * time.Second
-	regionLossAt                   = 50 * time.Second
-	cellLossAt                     = 65 * time.Second
-	lossLength                     = 10 * time.Second
-	cellsEndAt                     = 85 * time.Second
+	nodeCrashAt                    = 10 * time.Second
+	cellZoneLossAt                 = 15 * time.Second
+	storeStallAt, storeStallLength = 25 * time.Second, 6 * time.Second
+	// A whole cell or region is lost last, because the reconnects of its clients can saturate their hosts.
+	lastFaultAt = 35 * time.Second
+	lossLength  = 10 * time.Second
+	cellsEndAt  = 50 * time.Second
 )
 
 var cellsTimeline = timeline{
-	endAt: cellsEndAt, serversEndAt: cellsEndAt + checksDuration, usageInterval: timelineStep,
-	phaseStarts:  []time.Duration{0, streamAt, regionLossAt, cellLossAt, cellsEndAt},
-	profileTimes: []time.Duration{streamAt, regionLossAt, cellLossAt},
+	generatorsAt: -cellsJoinDuration - 5*time.Second, endAt: cellsEndAt, serversEndAt: cellsEndAt + checksDuration, usageInterval: timelineStep,
+	phaseStarts:  []time.Duration{0, streamAt, lastFaultAt, lastFaultAt + lossLength},
+	profileTimes: []time.Duration{cellZoneLossAt, lastFaultAt},
 }
 
 const (
@@ -38,7 +39,7 @@ const (
 	thinnedPacketRate, streamPacketRate = 2.5, 10
 )
 
-// workersByKind gives a worker about 500 people, because a client that searches holds up to 16 of its 20,000 descriptors.
+// workersByKind gives a worker at most about 600 people, because a client that searches holds up to 16 of its 20,000 descriptors.
 var workersByKind = map[string]workers{"real": {2, 3}, "thinned": {4, 2}, "stream": {1, 2}}
 
 // thinnedRoomCounts has each node's rooms of the sizes in roomTypes: 154 rooms with 735 people.
@@ -47,9 +48,15 @@ var thinnedRoomCounts = [...]float64{98, 35, 17, 4}
 // linkShares divides the thinned rooms among links.
 var linkShares = [len(links)]float64{0.5, 0.35, 0.15}
 
-// listCellFaults returns the faults of one cell, in time order. The first cell loses a node and a zone, and the second a region.
-// The store of the third stalls, and later all of it is lost.
-func (l cellLayout) listCellFaults(cellIndex int) (faults []fault) {
+// cellWorkload is the workload of a run with cells.
+type cellWorkload struct {
+	workload    `embed:""`
+	LosesRegion bool `name:"lose-region" help:"End with the loss of a region of every cell, instead of that of one cell."`
+}
+
+// listCellFaults returns the faults of one cell, in time order. The first cell loses a node and a zone.
+// The store of the third stalls. Then all of the third is lost, or with LosesRegion the last region of every cell.
+func (w cellWorkload) listCellFaults(l cellLayout, cellIndex int) (faults []fault) {
 	if cellIndex == 0 {
 		crashedNode, zone := l.listMediaNodes()
 		faults = append(faults, fault{nodeCrashAt, killNode, crashedNode.index, faultLength})
@@ -57,13 +64,13 @@ func (l cellLayout) listCellFaults(cellIndex int) (faults []fault) {
 			faults = append(faults, fault{cellZoneLossAt, pauseNode, n.index, lossLength})
 		}
 	}
-	if cellIndex == 1%len(l.Cells) {
-		faults = append(faults, l.listSitePauses(cellIndex, regionCount-1, regionLossAt)...)
-	}
-	if cellIndex == 2%len(l.Cells) {
-		for regionIndex := range regionCount {
+	isFailingCell := cellIndex == min(2, len(l.Cells)-1)
+	for regionIndex := range regionCount {
+		if isFailingCell {
 			faults = append(faults, fault{storeStallAt, pauseMember, cellIndex*regionCount + regionIndex, storeStallLength})
-			faults = append(faults, l.listSitePauses(cellIndex, regionIndex, cellLossAt)...)
+		}
+		if w.LosesRegion && regionIndex == regionCount-1 || !w.LosesRegion && isFailingCell {
+			faults = append(faults, l.listSitePauses(cellIndex, regionIndex, lastFaultAt)...)
 		}
 	}
 	slices.SortStableFunc(faults, func(a, b fault) int { return cmp.Compare(a.at, b.at) })
@@ -86,7 +93,7 @@ func (l cellLayout) listMediaNodes() (crashedNode node, zone []node) {
 
 // buildCellGenerators returns the generators of a host of clients. Their scenarios have only the faults of their rooms' cell,
 // so the checks accept no effect of another cell's fault.
-func (w workload) buildCellGenerators(l cellLayout, at position) ([]generator, error) {
+func (w cellWorkload) buildCellGenerators(l cellLayout, at position) ([]generator, error) {
 	crashedNode, zone := l.listMediaNodes()
 	mediaNodes := append([]node{crashedNode}, zone...)
 	s := l.Cells[at.cellIndex][at.regionIndex]
@@ -105,7 +112,7 @@ func (w workload) buildCellGenerators(l cellLayout, at position) ([]generator, e
 	}
 	var generators []generator
 	for kind, groups := range groupsByKind {
-		scenario, err := l.buildScenario(at, groups)
+		scenario, err := w.buildCellScenario(l, at, groups)
 		if err != nil {
 			return nil, err
 		}
@@ -117,14 +124,17 @@ func (w workload) buildCellGenerators(l cellLayout, at position) ([]generator, e
 	return generators, nil
 }
 
-func (l cellLayout) buildScenario(at position, groups []object) ([]byte, error) {
+func (w cellWorkload) buildCellScenario(l cellLayout, at position, groups []object) ([]byte, error) {
 	for _, group := range groups {
+		if group["start_at"] == nil {
+			group["join_over"] = cellsJoinDuration.String()
+		}
 		// The hosts' network has the distance between the regions.
 		group["cell"], group["region"], group["added_rtts"] = at.cellIndex, at.regionIndex, slices.Repeat([]string{"0s"}, regionCount)
 	}
 	return json.MarshalIndent(object{
 		"name": "cells", "seed": 5000 + at.cellIndex*regionCount + at.regionIndex, "duration": cellsEndAt.String(),
-		"rooms": groups, "events": buildEvents(l.listCellFaults(at.cellIndex)),
+		"rooms": groups, "events": buildEvents(w.listCellFaults(l, at.cellIndex)),
 		"cluster": object{"nodes": len(l.listNodeNames()), "cells": len(l.Cells), "regions": regionCount, "store_members": len(l.Cells) * regionCount},
 	}, "", " ")
 }

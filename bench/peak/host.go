@@ -19,7 +19,7 @@ const setupDuration = 10 * time.Second
 // hostFlags are the flags of every kind of run.
 type hostFlags struct {
 	Host      string   `required:"" help:"This host's entry in the lists. Its servers bind that address."`
-	Start     int64    `required:"" placeholder:"UNIX_TIME" help:"Start of the measured phase on the first store host's clock, at least 90 s ahead."`
+	Start     int64    `required:"" placeholder:"UNIX_TIME" help:"Start of the measured phase on the first store host's clock, at least 90 s ahead, or 65 s with cells."`
 	Binary    string   `default:"rsfu" help:"The rsfu executable."`
 	Secrets   string   `default:"rsfu-secrets" type:"existingdir" help:"Output of: rsfu keygen all,HOST,HOST,..."`
 	Directory string   `required:"" help:"New directory for the store's data, the logs and the subdirectory results."`
@@ -54,8 +54,8 @@ type workers struct{ count, coreCount int }
 // That host serves its clock until ctx ends.
 func (h *host) prepareRun(ctx context.Context, clockHost string) error {
 	h.start = time.Unix(h.Start, 0)
-	if lead := time.Until(h.start); lead < setupDuration-generatorsAt {
-		return fmt.Errorf("--start is %v ahead, expected at least %v", lead.Round(time.Second), setupDuration-generatorsAt)
+	if lead := time.Until(h.start); lead < setupDuration-h.generatorsAt {
+		return fmt.Errorf("--start is %v ahead, expected at least %v", lead.Round(time.Second), setupDuration-h.generatorsAt)
 	}
 	addresses, err := net.DefaultResolver.LookupIP(ctx, "ip4", h.Host)
 	if err != nil {
@@ -122,7 +122,7 @@ func (h *host) buildProcess(name string, arguments ...string) *process {
 }
 
 func (h *host) runGenerators(ctx context.Context, generators []generator) (err error) {
-	h.waitUntil(ctx, generatorsAt)
+	h.waitUntil(ctx, h.generatorsAt)
 	ctx, cancel := context.WithDeadline(ctx, h.start.Add(h.endAt+checksDuration))
 	defer cancel()
 	var processes []*process

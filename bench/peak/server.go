@@ -47,7 +47,7 @@ func (n node) getAdminAddress() string { return fmt.Sprint("127.0.0.1:", firstAd
 // buildMember returns this host's member of the store on storeHosts. memberIndex is its index in faults.
 func (h *host) buildMember(storeHosts []string, memberIndex int, faults []fault) *server {
 	return &server{
-		faults: slices.DeleteFunc(faults, func(f fault) bool { return f.action != pauseMember || f.index != memberIndex && f.index != leaderIndex }),
+		faults: slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.action != pauseMember || f.index != memberIndex && f.index != leaderIndex }),
 		process: h.buildProcess("store", "store", "--name", h.Host, "--data-directory", filepath.Join(h.Directory, "store"),
 			"--members", strings.Join(formatAll("%[1]s=%[1]s:2380", storeHosts), ","), "--tls-directory", h.getTLSDirectory(),
 			"--listen", h.ip+":2379", "--advertise-address", h.Host+":2379", "--peer-listen", h.ip+":2380"),
@@ -59,7 +59,7 @@ func (h *host) buildNode(n node, subdirectory string, storeHosts []string, fault
 	tlsDirectory := h.getTLSDirectory()
 	return &server{
 		subdirectory: subdirectory, adminAddress: n.getAdminAddress(), isProfiled: n.index%profileStride == 1,
-		faults: slices.DeleteFunc(faults, func(f fault) bool { return f.action == pauseMember || f.index != n.index }),
+		faults: slices.DeleteFunc(slices.Clone(faults), func(f fault) bool { return f.action == pauseMember || f.index != n.index }),
 		process: h.buildProcess(filepath.Join(subdirectory, "node"), slices.Concat([]string{
 			"server", "--name", n.name, "--host", n.host, "--zone", n.zone,
 			"--store", strings.Join(formatAll("%s:2379", storeHosts), ","), "--state-directory", filepath.Join(h.Directory, subdirectory, "state"),

@@ -122,7 +122,7 @@ func (t timeline) writeCPUShares(table io.Writer, results []hostResult) {
 func (t timeline) writeTimeline(table io.Writer, results []hostResult) {
 	fmt.Fprintln(table, "\nsecond\tsent Mpackets/s\tof those resent\tdropped by interfaces\tnode cores p50; p90; max\tnode kpackets/s p50; p90; max\tstore MB/s p50\tpeer MB/s\tmean reduction\tvideo pauses\taudio pauses\tsuspicions\tmoves")
 	nodes, stores, step := filterByRole(results, nodeRole), filterByRole(results, storeRole), timelineStep.Seconds()
-	for from := generatorsAt.Seconds(); from < t.endAt.Seconds(); from += step {
+	for from := t.generatorsAt.Seconds(); from < t.endAt.Seconds(); from += step {
 		listRates := func(hosts []hostResult, unit float64, readCounter func(usage) float64) []float64 {
 			rates := make([]float64, len(hosts))
 			for index, host := range hosts {

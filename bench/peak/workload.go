@@ -10,7 +10,6 @@ import (
 // The times of a run, from the start of its measured phase.
 const (
 	joinDuration   = 60 * time.Second
-	generatorsAt   = -joinDuration - 20*time.Second
 	firstFaultAt   = 15 * time.Second
 	zoneLossAt     = 110 * time.Second
 	zoneLossLength = 15 * time.Second
@@ -23,15 +22,15 @@ const (
 
 // timeline has the times in which the kinds of run differ.
 type timeline struct {
-	endAt, serversEndAt time.Duration
-	usageInterval       time.Duration
+	generatorsAt, endAt, serversEndAt time.Duration
+	usageInterval                     time.Duration
 	// phaseStarts delimits the phases of the summary. The first phase is steady.
 	phaseStarts  []time.Duration
 	profileTimes []time.Duration
 }
 
 var peakTimeline = timeline{
-	endAt: endAt, serversEndAt: endAt + 30*time.Second, usageInterval: time.Second,
+	generatorsAt: -joinDuration - 20*time.Second, endAt: endAt, serversEndAt: endAt + 30*time.Second, usageInterval: time.Second,
 	phaseStarts:  []time.Duration{0, firstFaultAt, zoneLossAt, zoneLossAt + zoneLossLength},
 	profileTimes: []time.Duration{firstFaultAt - profileDuration - time.Second, zoneLossAt},
 }
