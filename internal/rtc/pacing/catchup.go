@@ -7,6 +7,9 @@ const (
 	catchUpPeriod = 1500 * time.Millisecond
 	// minCatchUpGain applies if the path has shown no higher rate. A path that carries less queues the excess.
 	minCatchUpGain = 1.5
+	// minCatchUpBitrate covers the headers of small packets, and sends a full one every 20 ms. A receiver gives up on the missing
+	// packets if none arrives for two of its requests.
+	minCatchUpBitrate = 500_000
 )
 
 // CatchUp is the rate at which a takeover's outage is resent. At once, it would overflow the queue of a path with little spare
@@ -18,11 +21,7 @@ type CatchUp struct {
 
 // NewCatchUp takes the rate that the path has carried and that of its streams, in bits per second.
 func NewCatchUp(now time.Time, capacity, streamBitrate float64) CatchUp {
-	bitrate := max(capacity, minCatchUpGain*streamBitrate)
-	if bitrate == 0 {
-		return CatchUp{}
-	}
-	return CatchUp{bitrate, now.Add(catchUpPeriod)}
+	return CatchUp{max(capacity, minCatchUpGain*streamBitrate, minCatchUpBitrate), now.Add(catchUpPeriod)}
 }
 
 // IsActive reports whether c has not ended.

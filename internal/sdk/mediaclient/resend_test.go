@@ -28,21 +28,22 @@ func (s *recordingSocket) Write(datagram []byte) (int, error) {
 	return len(datagram), nil
 }
 
-// movedCamera has sent cameraPacketCount packets at 1 Mbit/s, moved, and been asked for the last outagePacketCount.
+// movedCamera has sent cameraPacketCount packets, moved, and been asked for the last outagePacketCount.
 type movedCamera struct {
 	*Conn
-	t      *testing.T
-	socket recordingSocket
+	t            *testing.T
+	socket       recordingSocket
+	payloadBytes int
 }
 
 const cameraPacketCount, outagePacketCount, cameraInterval = 300, 50, 8 * time.Millisecond
 
-func newMovedCamera(t *testing.T, capacity congestion.BurstCapacity) *movedCamera {
+func newMovedCamera(t *testing.T, payloadBytes int, capacity congestion.BurstCapacity) *movedCamera {
 	keys, err := transport.NewKeys(srtp.ProtectionProfileAeadAes128Gcm, srtp.SessionKeys{
 		LocalMasterKey: make([]byte, 16), LocalMasterSalt: make([]byte, 12), RemoteMasterKey: make([]byte, 16), RemoteMasterSalt: make([]byte, 12),
 	})
 	require.NoError(t, err)
-	c := &movedCamera{t: t, Conn: &Conn{session: transport.NewSession(), path: newPath(Config{}), sendersByTrack: map[string]*sender{}}}
+	c := &movedCamera{t: t, payloadBytes: payloadBytes, Conn: &Conn{session: transport.NewSession(), path: newPath(Config{}), sendersByTrack: map[string]*sender{}}}
 	s := c.openSender(table.Stream{TrackID: "camera", Codec: codec.VP8, SSRC: 2})
 	c.session.SetKeys(keys)
 	c.state, c.session.RoundTripTime = Connected, 100*time.Millisecond
@@ -61,7 +62,7 @@ func newMovedCamera(t *testing.T, capacity congestion.BurstCapacity) *movedCamer
 }
 
 func (c *movedCamera) sendPackets(count int) {
-	payload := make([]byte, 1000)
+	payload := make([]byte, c.payloadBytes)
 	payload[0], payload[1] = 0x10, 1 // the start of a VP8 frame that is no keyframe
 	for range count {
 		advanceClock(cameraInterval)
@@ -77,7 +78,7 @@ func (c *movedCamera) listSent() []uint16 {
 
 func TestOutageIsResentAtTheRateOfAPathThatHasQueued(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newMovedCamera(t, congestion.BurstCapacity{Bitrate: 2_000_000, HasQueued: true})
+		c := newMovedCamera(t, 1000, congestion.BurstCapacity{Bitrate: 2_000_000, HasQueued: true})
 		c.sendPackets(25)
 		require.InDelta(t, 52, len(c.listSent()), 4, "2 Mbit/s for 200 ms, and a burst of 20 ms")
 		c.sendPackets(75)
@@ -93,8 +94,16 @@ func TestOutageIsResentAtTheRateOfAPathThatHasQueued(t *testing.T) {
 
 func TestOutageIsResentTwiceOnAPathWithSpareCapacity(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := newMovedCamera(t, congestion.BurstCapacity{Bitrate: 10_000_000})
+		c := newMovedCamera(t, 1000, congestion.BurstCapacity{Bitrate: 10_000_000})
 		advanceClock(30 * time.Millisecond)
 		require.Len(t, c.listSent(), 2*outagePacketCount)
+	})
+}
+
+func TestOutageOfSmallPacketsIsNotDelayedByTheirHeaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newMovedCamera(t, 8, congestion.BurstCapacity{})
+		c.sendPackets(10)
+		require.GreaterOrEqual(t, len(c.listSent()), outagePacketCount+10)
 	})
 }
