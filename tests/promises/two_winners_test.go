@@ -63,8 +63,9 @@ func (a *wireAudit) checkBallots() {
 // claim the same epoch. No node can notice the restore: the owner has seen nothing newer, and the others no longer reach the store.
 // Every second student stays with the owner until its ballot. The others reach only its media port, so the audit has what both send to them.
 func (r *run) provokeTwoWinners() {
-	// collisionPacketCount takes the standby past the index of the owner's first advance packet after a win, which is at most 15 units of 2,048 ahead.
-	const collisionPacketCount = 16 * 2048
+	// collisionPacketCount takes the standby into the indexes that the owner would use after a win. Those are one rollover
+	// higher, and their numbers may skip 13 units of 2,048.
+	const collisionPacketCount = 1<<16 + 16*2048
 	ctx, cancel := context.WithTimeout(r.t.Context(), 2*recoveryTimeout)
 	defer cancel()
 	random, room, member := newGenerator("two-winners"), r.rooms[0], r.cluster.Members[0]
@@ -116,7 +117,7 @@ func (r *run) provokeTwoWinners() {
 	}), "the owner has not won the epoch too")
 	time.Sleep(random.drawDuration(0, 1))
 	reconnectStudents()
-	require.True(r.t, waitUntil(2*recoveryTimeout, func() bool { return tutor.fastSource.countPackets() > lastNumber }), "the fast source is too slow")
+	require.True(r.t, waitUntil(4*recoveryTimeout, func() bool { return tutor.fastSource.countPackets() > lastNumber }), "the fast source is too slow")
 	for _, p := range room.participants {
 		p.closeSession()
 	}
