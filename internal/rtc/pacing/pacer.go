@@ -28,6 +28,8 @@ const (
 	maxSpareCount = 256
 	// A keyframe replaces the packets before it if its stream's queue is maxBacklogAge old, or its delta frames take as long to send.
 	maxBacklogAge = 200 * time.Millisecond
+	// maxBackgroundWait keeps a slide's burst from stopping a camera with four frames a second for a whole second.
+	maxBackgroundWait = 400 * time.Millisecond
 	// maxCatchUpTime bounds how long a backlog of delta frames suppresses keyframe requests. It can last much longer.
 	maxCatchUpTime = 2 * time.Second
 	// A sent packet is kept for retentionTime if it is part of a keyframe or has waited maxBacklogAge, because it
@@ -38,7 +40,7 @@ const (
 )
 
 // Pacer holds one queue per video stream of a transport. Streams take turns, so a large keyframe does not
-// delay the others. Background streams get what the rest leave. The zero value sends nothing until SetBitrate.
+// delay the others. Background streams yield their turns. The zero value sends nothing until SetBitrate.
 type Pacer struct {
 	bitrate float64
 	// idleAt is when all that was sent has left at bitrate.
@@ -122,7 +124,7 @@ func (p *Pacer) AddPacket(now time.Time, sender *rtpstream.Sender, packet rtpstr
 	return true
 }
 
-// SetBackground makes the stream of sender wait while a stream that is not in the background has packets. RemoveStream undoes it.
+// SetBackground makes each packet of sender wait for those of the other streams, for up to maxBackgroundWait. RemoveStream undoes it.
 func (p *Pacer) SetBackground(now time.Time, sender *rtpstream.Sender, isBackground bool) {
 	if isBackground || p.findStream(sender) != nil {
 		p.openStream(now, sender).isBackground = isBackground
@@ -135,7 +137,7 @@ func (p *Pacer) TakePacket(now time.Time) (sender *rtpstream.Sender, packet rtps
 	if p.queuedCount == 0 || !p.CanSend(now) {
 		return nil, rtpstream.Packet{}, false
 	}
-	s := p.selectStream()
+	s := p.selectStream(now)
 	e := s.queued[0]
 	s.queued, p.queuedCount = slices.Delete(s.queued, 0, 1), p.queuedCount-1
 	p.ChargePacket(now, len(e.packet.Payload))
@@ -254,14 +256,15 @@ func (p *Pacer) discardUnstarted(s *stream, endIndex uint64) {
 }
 
 // selectStream requires a queued packet.
-func (p *Pacer) selectStream() *stream {
-	isBackground, turnIndex := false, &p.nextStreamIndex
-	if !slices.ContainsFunc(p.streams, func(s *stream) bool { return !s.isBackground && len(s.queued) > 0 }) {
-		isBackground, turnIndex = true, &p.nextBackgroundIndex
+func (p *Pacer) selectStream(now time.Time) *stream {
+	hasUrgent := slices.ContainsFunc(p.streams, func(s *stream) bool { return s.isUrgent(now) })
+	turnIndex := &p.nextBackgroundIndex
+	if hasUrgent {
+		turnIndex = &p.nextStreamIndex
 	}
 	for {
 		index := *turnIndex % len(p.streams)
-		if *turnIndex = index + 1; len(p.streams[index].queued) > 0 && p.streams[index].isBackground == isBackground {
+		if *turnIndex = index + 1; len(p.streams[index].queued) > 0 && (!hasUrgent || p.streams[index].isUrgent(now)) {
 			return p.streams[index]
 		}
 	}

@@ -180,3 +180,12 @@ func TestBackgroundStreamWaitsForTheOthers(t *testing.T) {
 	p.runFor(4 * packetDuration)
 	require.Len(t, p.sent[0], 6)
 }
+
+func TestBackgroundStreamTakesTurnsOnceItHasWaited(t *testing.T) {
+	p := newTestPacer()
+	p.SetBackground(p.now, &p.senders[0], true)
+	p.addFrame(0, 0, 10, true)
+	p.addFrame(1, 0, 100, true)
+	p.runFor(maxBackgroundWait + 10*packetDuration)
+	require.Len(t, p.sent[0], 5)
+}

@@ -30,6 +30,11 @@ type stream struct {
 	keyframeTimestamp, startedTimestamp uint32
 }
 
+// isUrgent reports whether s has a packet that yields to no other stream.
+func (s *stream) isUrgent(now time.Time) bool {
+	return len(s.queued) > 0 && (!s.isBackground || now.Sub(s.queued[0].changedAt) >= maxBackgroundWait)
+}
+
 // entry owns the payload of its packet.
 type entry struct {
 	packet rtpstream.Packet
