@@ -117,6 +117,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Stopping, muting and closed objects in the browser SDK](decisions/browser-lifecycle.md)
 - [Redialing from a browser during an outage](decisions/browser-redialing.md)
 - [Joining again after an expiry](decisions/browser-rejoin.md)
+- [Slides and the speaker on a small link](decisions/slides-on-a-small-link.md)
 - [Simulcast in the browser SDK](decisions/browser-simulcast.md)
 
 ### Store and deployment

@@ -11,6 +11,7 @@ import type { JitterBufferStats, ReceiverSample } from "./playout-delay.js";
 import type { Offer, StartedStream, TrackInfo } from "./protocol.js";
 import { recordOfferedSsrc } from "./reused-receiver.js";
 import { StandbyPair } from "./standby-pair.js";
+import { insertMaxQuantizer } from "./quantizer.js";
 import { FULL_RESOLUTION_KBPS, insertStartBitrate, readEstimateKbps } from "./start-bitrate.js";
 import type { PathState } from "./state/io.js";
 import { Uplink } from "./uplink.js";
@@ -259,7 +260,7 @@ export class Peer implements SdpEndpoint {
       /^a=msid:\S+ \S+/gm,
       `$&.${this.#transportId}`,
     );
-    return this.#connection.setRemoteDescription({ type, sdp });
+    return this.#connection.setRemoteDescription({ type, sdp: isFirefox() ? sdp : insertMaxQuantizer(sdp) });
   }
 
   async #applyLocalDescription({ type, sdp: createdSdp = "" }: RTCSessionDescriptionInit): Promise<string> {

@@ -740,6 +740,16 @@ function followsNominations() {
   return typeof navigator !== "undefined" && /(Chrome|Firefox)\//.test(navigator.userAgent);
 }
 
+// src/quantizer.ts
+var PARAMETER = "x-google-max-quantization=63";
+function insertMaxQuantizer(sdp) {
+  return sdp.replace(
+    /^(a=rtpmap:(\d+) VP8\/90000\r\n)(?:a=fmtp:\2 (.*)\r\n)?/gm,
+    (_, rtpmap, type, others) => `${rtpmap}a=fmtp:${type} ${others ? `${others};` : ""}${PARAMETER}\r
+`
+  );
+}
+
 // src/start-bitrate.ts
 var DEFAULT_START_KBPS = 300;
 var FULL_RESOLUTION_KBPS = 900;
@@ -1134,7 +1144,7 @@ var Peer = class {
       /^a=msid:\S+ \S+/gm,
       `$&.${this.#transportId}`
     );
-    return this.#connection.setRemoteDescription({ type, sdp });
+    return this.#connection.setRemoteDescription({ type, sdp: isFirefox() ? sdp : insertMaxQuantizer(sdp) });
   }
   async #applyLocalDescription({ type, sdp: createdSdp = "" }) {
     const sdp = createdSdp.replace(/^a=extmap-allow-mixed\r\n/gm, "").split(SECTION_SEPARATOR).map((section) => this.#stereoParameters.get(readMid(section)) ? configureStereoDecoder(section) : section).join(SECTION_SEPARATOR);
