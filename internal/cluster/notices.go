@@ -48,10 +48,13 @@ func (n *notices) recordReceived(incarnation string) {
 	}
 }
 
-// addReceived adds the notices that other nodes have sent to reports, which are indexed by their recipient.
-func (n *notices) addReceived(reports map[string][]WaitingRoom) {
+// addReceived adds the notices that other nodes have sent to reports, which are indexed by their recipient. It omits
+// recipients that are no longer among nodes.
+func (n *notices) addReceived(reports map[string][]WaitingRoom, nodes map[string]*nodeEntry) {
 	for _, incarnation := range n.received {
-		reports[incarnation] = append(reports[incarnation], WaitingRoom{IsNotice: true})
+		if nodes[incarnation] != nil {
+			reports[incarnation] = append(reports[incarnation], WaitingRoom{IsNotice: true})
+		}
 	}
 	n.received = nil
 }

@@ -238,7 +238,7 @@ func (r *reporter) exchangeReports(listSuspects func() map[string]bool) {
 	r.notices.isDue = r.notices.isDue || r.unreported.hasNewLocalSession(r.uptime)
 	rooms, localRooms := r.unreported.takeReport(r.uptime, func(name string) bool { return r.directory.getOwner(name).Epoch != 0 })
 	reports := r.directory.groupByOwner(rooms)
-	r.notices.addReceived(reports)
+	r.notices.addReceived(reports, r.directory.nodes)
 	if delete(reports, r.self.Incarnation); r.isDirectoryCurrent() {
 		r.notices.isDue = false
 	} else {

@@ -231,3 +231,15 @@ func TestSessionDoesNotExpireWhileItsNodeSearchesForAnIntermediary(t *testing.T)
 		require.False(t, isSuspended())
 	}
 }
+
+func TestNoticeForANodeThatHasLeftIsDropped(t *testing.T) {
+	f := newFixture(t, peerA, peerB)
+	f.renewalsFail, f.renewingPeers = true, nil
+	f.advanceTime(time.Second)
+	f.stepAgent(
+		cluster.WaitingReport{SilentOwners: []string{peerA.Incarnation}},
+		cluster.DecodeWatchUpdate(store.Update{Revision: f.watchRevision, RemovedNodes: []string{peerA.Incarnation}}),
+	)
+	f.advanceTime(time.Second)
+	require.Empty(t, filterEffects[cluster.SendWaitingReport](f))
+}

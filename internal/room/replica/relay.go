@@ -21,6 +21,8 @@ const (
 	downlinkSilenceTimeout = 1500 * time.Millisecond
 	// maxLivePacketAge is the age of the last MediaReceived up to which a transport's packets still arrive.
 	maxLivePacketAge = table.ActivityInterval + TickInterval
+	// maxSenderPacketAge also covers the gap between two packets of a silent microphone.
+	maxSenderPacketAge = maxLivePacketAge + table.ActivityInterval
 	// maxRelayCount limits the relays of one transport. The next one gets others.
 	maxRelayCount = 8
 )
@@ -83,7 +85,8 @@ func (r *Replica) mayKeepTransport(session *session, attach Attach) bool {
 	}
 	// A Hello to the standby names the transport of that link, although the client still has this one.
 	isNamed = isNamed || resume.TransportID != 0 && attach.Hello.HasCapability(protocol.CapabilityLinks)
-	return isNamed && isDirect && r.hasOutlastedSignaling(session)
+	hasStopped := kept.hasUnmutedUplink && r.uptime-session.mediaReceivedAt > maxSenderPacketAge
+	return isNamed && isDirect && r.hasOutlastedSignaling(session) && !hasStopped
 }
 
 // hasOutlastedSignaling excludes packets that merely trail the last message, and may have ended with it.

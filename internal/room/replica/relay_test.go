@@ -73,6 +73,18 @@ func TestTunneledClientKeepsOnlyATransportWhosePacketsArrive(t *testing.T) {
 	f.requirePorts(f.resumeSession("alice", 5, protocol.Resume{Sequence: 1, TransportID: 3}), ownPort, 2)
 }
 
+// The client returns from an outage, and loses its path to this node before a Hello has arrived.
+func TestTunneledSenderGetsANewTransportIfItsPacketsHaveStoppedAgain(t *testing.T) {
+	f := newRelayFixture(t, 3)
+	alice := f.joinRoom("alice")
+	alice.silent, alice.isMediaBlocked = true, true
+	f.advanceTime(5 * time.Second)
+	f.stepOwner(replica.MediaReceived{TransportID: uint64(alice.id)})
+	f.advanceTime(1200 * time.Millisecond)
+	f.tunnel = buildRelay(2)
+	f.requirePorts(f.resumeSession("alice", 2, protocol.Resume{Sequence: 1, TransportID: 7}), 2, ownPort)
+}
+
 func TestTunneledClientWhosePacketsMayStillArriveGetsBothPaths(t *testing.T) {
 	f := newRelayFixture(t, 3)
 	f.joinRoom("alice")

@@ -15,9 +15,7 @@ import (
 const (
 	// The faults of an overlap run start from regionLossStart on, at most maxOverlapGap apart, and most end at overlapEnd.
 	maxOverlapGap = 3 * time.Second
-	overlapEnd    = regionLossStart + 28*time.Second
-	// overlapServiceTimeout covers the worst sequence: the end of an isolated owner's permit, a sweep past failed nodes, and a relay.
-	overlapServiceTimeout = 12 * time.Second
+	overlapEnd    = regionLossStart + 3*maxOverlapGap + serviceTimeout + time.Second
 )
 
 // overlap is the state of a run with overlapping faults.
@@ -54,12 +52,15 @@ func (g *serviceGaps) recordSample(c *client, isServed bool, notBefore time.Dura
 }
 
 // RunOverlappingFaults simulates seed with two to four faults in quick succession, most of them on the nodes that a room
-// needs next. One node stays healthy. Every client must have an owner and media within overlapServiceTimeout of the last fault.
+// needs next. One node stays healthy. Every client must have an owner and media within serviceTimeout of the last fault.
 // Result.Counts has the longest times without them.
 func RunOverlappingFaults(seed uint64, trace io.Writer) Result {
 	return runSeed(seed, trace, (*simulation).scheduleOverlappingFaults, func(sim *simulation) {
 		if sim.extraHostCount, sim.blocksHeartbeats, sim.boundsReconnects = 1+sim.random.IntN(2), false, true; seed%4 == 0 {
 			sim.regions = regionLayout{nodesPerRegion: 2, roundTrip: 80 * time.Millisecond, leaderRegion: sim.random.IntN(regionCount)}
+		}
+		if seed%3 == 0 {
+			sim.moving = &movingSettings{moveCounts: map[string]uint32{}}
 		}
 	})
 }
@@ -196,7 +197,7 @@ func (c *client) hasCommittingOwner() bool {
 
 func (o *overlap) checkService() {
 	for _, gaps := range []*serviceGaps{&o.ownerGaps, &o.mediaGaps} {
-		if gaps.longest > overlapServiceTimeout {
+		if gaps.longest > serviceTimeout {
 			failf("%s has lacked %s for %s after the faults: %s", gaps.longestClient, gaps.service, gaps.longest, strings.Join(o.history, ", "))
 		}
 		o.counts["milliseconds without "+gaps.service] = int(gaps.longest.Milliseconds())

@@ -33,4 +33,5 @@ func TestRoomsAreServedSoonAfterOverlappingFaults(t *testing.T) {
 	getPercentile := func(percent int) int { return gaps[(len(gaps)-1)*percent/100] }
 	t.Logf("longest time without an owner: p50 %d ms, p90 %d ms, p99 %d ms, max %d ms", getPercentile(50), getPercentile(90), getPercentile(99), getPercentile(100))
 	require.Less(t, getPercentile(90), 5000, "p90 must meet the restore deadline of check 3")
+	require.Less(t, getPercentile(97), 7500)
 }
