@@ -298,6 +298,7 @@ These are sorted by file name. [Known issues](../docs/known-issues.md) lists wha
 - [A brief stall moved a room](bugs/needless-suspicion.md)
 - [Moderation was unconfirmed after a scale-in, or after two host losses in turn](bugs/needless-unconfirmed.md)
 - [A planned move interrupted a track that had just been published](bugs/new-track-in-move.md)
+- [Sessions had no owner for seconds after overlapping faults (partly open)](bugs/no-owner-after-overlapping-faults.md)
 - [A room does not move for media while its owner can feed no node](bugs/no-media-move-without-feed.md)
 - [Four wrong answers about nodes](bugs/node-addressing.md)
 - [A node with another cluster key ran rooms that nobody could moderate](bugs/node-with-another-key.md)

@@ -47,7 +47,7 @@ None of these lost an acknowledged change or leaked media.
 
 | Seed | Violation | Cause |
 | --- | --- | --- |
-| 126 | Check 3: an owner only after 14.7 s | A region and the owner were killed, and the standby lost the store just after its claim. The other nodes still redirected to it 7 s later, when the whole store stopped for 7 s more. This is O42. Why they did not claim sooner is not known |
+| 126 | Check 3: an owner only after 14.7 s | A region and the owner were killed, and the standby lost the store just after its claim. The other nodes still redirected to it 7 s later, when the whole store stopped for 7 s more. This is O42, which was [explained later](../bugs/no-owner-after-overlapping-faults.md) |
 | 127 | Check 3: served after 5.3 and 6.5 s | The owner's signaling port was blocked, and within 1.3 s another node was paused or isolated. The client waited for that node. This is O42 too |
 | 131, 133 and 135 at 86c5874e | Checks 3 and 8, including one packet that was recorded after its client's leave | The three clusters and their test processes stalled in the same 17 s. That packet had been sent 7 s before the leave, and its callback was presumably in progress |
 | 135 at 936cf83f | Check 8: 36 violations. The listed ones are gaps of up to 4.4 s in one microphone, in a room of 56 | Five clusters shared the cores. The owner reported an overload at that moment, packets were over 1 s late, and the pause that was examined was announced after the checker's margin |
