@@ -57,7 +57,7 @@ func (t *takeovers) advanceCutOffWatch(owner *suspect, reply *reachability.Reply
 	}
 	watch.awaitedAt = cmp.Or(watch.awaitedAt, t.uptime)
 	names := slices.Sorted(maps.Keys(t.directory.roomsByOwner[owner.node.Incarnation]))
-	earlyMoves := t.listEarlyMoves(names)
+	earlyMoves := t.listEarlyMoves(names, true) // A stalled owner would not reply.
 	for _, name := range names {
 		local, entry := t.replicas[name], t.directory.getOwner(name)
 		switch {

@@ -18,10 +18,10 @@ func TestTimeUntilAStandbyTakesTheRoomsOfACutOffOwner(t *testing.T) {
 	// The times count from the last input that the owner has heard.
 	for name, test := range map[string]struct {
 		standbyHearsAt, ownerHearsAt, expected time.Duration
-		isPreviousRelease, expectsMove         bool
+		isPreviousRelease, hasSingleLinkClient bool
 	}{
-		"clients reach the standby":           {standbyHearsAt: 100 * ms, ownerHearsAt: never, expected: 250 * ms},
-		"their transports move":               {standbyHearsAt: 100 * ms, ownerHearsAt: never, expectsMove: true, expected: 200 * ms},
+		"clients reach the standby":           {standbyHearsAt: 100 * ms, ownerHearsAt: never, expected: 200 * ms},
+		"a client has one link":               {standbyHearsAt: 100 * ms, ownerHearsAt: never, hasSingleLinkClient: true, expected: 250 * ms},
 		"few clients reach the standby":       {standbyHearsAt: 400 * ms, ownerHearsAt: never, expected: 500 * ms},
 		"all clients are offline":             {standbyHearsAt: never, ownerHearsAt: never, expected: never},
 		"all clients stall":                   {standbyHearsAt: 400 * ms, ownerHearsAt: 450 * ms, expected: never},
@@ -32,7 +32,7 @@ func TestTimeUntilAStandbyTakesTheRoomsOfACutOffOwner(t *testing.T) {
 			f := newFixture(t, peerA)
 			ids := f.followRooms(peerA, 3)
 			for _, id := range ids {
-				f.sendReport(id, replica.Report{ExpectsMove: test.expectsMove})
+				f.sendReport(id, replica.Report{HasSingleLinkClient: test.hasSingleLinkClient})
 			}
 			f.advanceTime(2 * time.Second)
 			actual := never
@@ -45,7 +45,7 @@ func TestTimeUntilAStandbyTakesTheRoomsOfACutOffOwner(t *testing.T) {
 				f.advanceTime(tick)
 				f.stepAgent(cluster.NodeLate{Incarnation: peerA.Incarnation, Silence: health.LateTimeout, IsMediaSilent: true})
 				if awaited := filterRoomInputs[replica.AwaitClient](f); offset >= test.standbyHearsAt && len(awaited) > 0 {
-					f.sendReport(ids[0], replica.Report{HeardID: awaited[len(awaited)-1].ID, ExpectsMove: test.expectsMove})
+					f.sendReport(ids[0], replica.Report{HeardID: awaited[len(awaited)-1].ID, HasSingleLinkClient: test.hasSingleLinkClient})
 				}
 				if count := f.countClaims(store.ClaimUnreachable); count > 0 {
 					require.Equal(t, len(ids), count)

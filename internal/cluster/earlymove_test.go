@@ -14,7 +14,7 @@ import (
 	"github.com/wovenleaf/rsfu/internal/store"
 )
 
-func TestEarlySilenceMovesOnlyARoomWhoseTransportsAllMove(t *testing.T) {
+func TestEarlySilenceOnBusyHostsMovesOnlyARoomWhoseTransportsAllMove(t *testing.T) {
 	early := cluster.NodeLate{Incarnation: peerA.Incarnation, Silence: health.EarlySilenceTimeout, IsEarlySilence: true}
 	for _, report := range []replica.Report{{}, {ExpectsMove: true, HasSingleLinkClient: true}} {
 		f := newFixture(t, peerA, peerB)
@@ -30,6 +30,18 @@ func TestEarlySilenceMovesOnlyARoomWhoseTransportsAllMove(t *testing.T) {
 	f.stepAgent(early)
 	f.requireClaim(store.ClaimEvacuation)
 	require.False(t, filterRoomInputs[replica.Activate](f)[0].MayYield)
+}
+
+func TestEarlySilenceOnQuietHostsMovesARoomToItsSecondLinks(t *testing.T) {
+	early := cluster.NodeLate{Incarnation: peerA.Incarnation, Silence: health.EarlySilenceTimeout, IsEarlySilence: true, AreHostsQuiet: true}
+	f := newFixture(t, peerA, peerB)
+	id := f.becomeStandby(roomName, peerA)
+	f.sendReport(id, replica.Report{HasSingleLinkClient: true})
+	f.stepAgent(early)
+	f.requireNoClaim()
+	f.sendReport(id, replica.Report{})
+	f.stepAgent(early)
+	f.requireClaim(store.ClaimEvacuation)
 }
 
 func TestStandbyWithoutCapacityForTheResendUsesTheSecondLinks(t *testing.T) {

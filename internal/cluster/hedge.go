@@ -44,7 +44,7 @@ func (a *Agent) recordLateness(input NodeLate) {
 		slices.Sort(rooms)
 		a.emit(HedgeAudio{Rooms: rooms, Silence: input.Silence})
 		if input.IsEarlySilence {
-			a.moveRoomsEarly(rooms)
+			a.moveRoomsEarly(rooms, input.AreHostsQuiet)
 		}
 		if input.IsMediaSilent {
 			a.takeovers.startCutOffWatch(a.directory.getOwner(rooms[0]).Owner)
@@ -53,8 +53,8 @@ func (a *Agent) recordLateness(input NodeLate) {
 }
 
 // moveRoomsEarly activates those of the standbys names that may move early. Their owner may only be late, so that needs the budget.
-func (a *Agent) moveRoomsEarly(names []string) {
-	for _, local := range a.takeovers.listEarlyMoves(names) {
+func (a *Agent) moveRoomsEarly(names []string, isFailureLikely bool) {
+	for _, local := range a.takeovers.listEarlyMoves(names, isFailureLikely) {
 		if a.takeovers.tryOptionalClaim(local.id.Room) {
 			a.activateStandby(local, store.ClaimEvacuation)
 		}

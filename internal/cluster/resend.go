@@ -60,9 +60,9 @@ func (v *view) hasOtherNodeFailed(incarnation string) bool {
 // mayMoveTransports reports whether a standby that activates now can expect to forward and to claim.
 func (v *view) mayMoveTransports() bool { return !v.degraded && v.permit.IsValid(v.now) }
 
-// listEarlyMoves takes rooms of one owner, and returns the standbys that wait only health.EarlySilenceTimeout for it, because their
-// move usually costs no keyframe and no packet. There is none while any node stalls.
-func (t *takeovers) listEarlyMoves(names []string) (standbys []*localReplica) {
+// listEarlyMoves takes rooms of one owner, and returns the standbys that wait only health.EarlySilenceTimeout for it. Unless
+// isFailureLikely, those are the ones whose move usually costs no keyframe and no packet. There is none while any node stalls.
+func (t *takeovers) listEarlyMoves(names []string, isFailureLikely bool) (standbys []*localReplica) {
 	for _, name := range names {
 		if local := t.replicas[name]; local != nil && local.canActivate() {
 			standbys = append(standbys, local)
@@ -72,6 +72,7 @@ func (t *takeovers) listEarlyMoves(names []string) (standbys []*localReplica) {
 		return nil
 	}
 	return slices.DeleteFunc(standbys, func(local *localReplica) bool {
-		return !local.report.ExpectsMove || local.report.HasSingleLinkClient || t.getSilenceTimeout(t.directory.getOwner(local.id.Room)) != health.SilenceTimeout
+		return !isFailureLikely && !local.report.ExpectsMove || local.report.HasSingleLinkClient ||
+			t.getSilenceTimeout(t.directory.getOwner(local.id.Room)) != health.SilenceTimeout
 	})
 }

@@ -82,13 +82,11 @@ type Event struct {
 // Detector monitors the nodes that exchange heartbeats with one incarnation. Its times are on a
 // monotonic clock that keeps running while the process is paused.
 type Detector struct {
-	// ReportsEarlySilence enables Lateness.IsEarlySilence.
-	ReportsEarlySilence bool
-
 	self      NodeID
 	now       time.Duration
 	peers     []*peer
 	peersByID map[NodeID]*peer
+	stalls    shortStallHistory
 }
 
 type peer struct {
@@ -149,6 +147,9 @@ func (d *Detector) RecordRefusal(incarnation string) {
 // Step applies heartbeats, which must be all that have arrived by the time now, and returns the changes.
 func (d *Detector) Step(now time.Duration, heartbeats []Heartbeat) (events []Event) {
 	countedStep := min(now-d.now, maxCountedStep)
+	if d.now > 0 {
+		d.stalls.recordSilence(now, now-d.now-Interval)
+	}
 	d.now = now
 	for _, heartbeat := range heartbeats {
 		d.applyHeartbeat(heartbeat)
@@ -158,6 +159,7 @@ func (d *Detector) Step(now time.Duration, heartbeats []Heartbeat) (events []Eve
 			p.sendUntil = now + lingerDuration
 		}
 		if p.hasProgressed {
+			d.stalls.recordSilence(now, p.silence)
 			p.silence, p.progressedAt = 0, now
 		} else if (now < p.monitorUntil || p.isSuspected) && d.hearsOtherNode(p) {
 			p.silence += countedStep

@@ -6,8 +6,14 @@ const (
 	// LateTimeout is how long no new heartbeat of a node may be known before its standbys hedge its audio. Silence grows
 	// in steps of about Interval, so this is the second step without a heartbeat.
 	LateTimeout = Interval * 7 / 4
-	// EarlySilenceTimeout replaces SilenceTimeout where a move costs no keyframe. A busy host delays heartbeats by over 100 ms.
+	// EarlySilenceTimeout replaces SilenceTimeout where a move costs no keyframe, or the hosts are quiet. A busy host delays
+	// heartbeats by over 100 ms.
 	EarlySilenceTimeout = 120 * time.Millisecond
+	// The hosts are quiet once this node has run for minObservationTime, and neither it nor any that it monitors has had a silence
+	// from minShortStall to SilenceTimeout within quietPeriod. That also bounds the wrong guesses to one in that period.
+	minShortStall      = 80 * time.Millisecond
+	minObservationTime = 10 * time.Second
+	quietPeriod        = 10 * time.Minute
 	// lateReportInterval is the time between two reports of a node that stays late. It is below hedge.WindowDuration.
 	lateReportInterval = 200 * time.Millisecond
 	// While more than maxLateShare of the monitored nodes are late, the cause is this node or the network between the nodes.
@@ -25,6 +31,23 @@ type Lateness struct {
 	IsMediaSilent bool
 	// IsEarlySilence marks the one extra report of a node that has been silent for EarlySilenceTimeout while no other was late.
 	IsEarlySilence bool
+	// AreHostsQuiet, in that report, tells that such a silence has not recently ended by itself.
+	AreHostsQuiet bool
+}
+
+// shortStallHistory remembers the last silence that was almost mistaken for a failure. The zero value has none.
+type shortStallHistory struct{ expiresAt time.Duration }
+
+// recordSilence takes one that has ended at now.
+func (h *shortStallHistory) recordSilence(now, silence time.Duration) {
+	// Silence grows in steps of about Interval, so it is rounded to the nearest.
+	if rounded := silence + Interval/2; rounded >= minShortStall && rounded < SilenceTimeout {
+		h.expiresAt = now + quietPeriod
+	}
+}
+
+func (h *shortStallHistory) isQuiet(now time.Duration) bool {
+	return now >= max(h.expiresAt, minObservationTime)
 }
 
 // lateness is the state of one peer.
@@ -60,8 +83,8 @@ func (d *Detector) PollLateness() (changes []Lateness) {
 		}
 		wasSilent := p.lateness.isEarlySilence
 		p.lateness.isEarlySilence = p.silence+Interval/2 >= EarlySilenceTimeout
-		if d.ReportsEarlySilence && p.lateness.isEarlySilence && !wasSilent && lateCount == 1 && d.now < p.monitorUntil && !p.isSuspected {
-			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: p.lateness.silence, IsEarlySilence: true})
+		if p.lateness.isEarlySilence && !wasSilent && lateCount == 1 && d.now < p.monitorUntil && !p.isSuspected {
+			changes = append(changes, Lateness{Incarnation: p.Incarnation, Silence: p.lateness.silence, IsEarlySilence: true, AreHostsQuiet: d.stalls.isQuiet(d.now)})
 		}
 	}
 	return changes

@@ -95,12 +95,39 @@ func TestEarlySilenceIsReportedOnceAndOnlyForASingleNode(t *testing.T) {
 		return count
 	}
 	n := startNetwork(4)
-	n.nodes["a"].ReportsEarlySilence, n.nodes["b"].isPaused = true, true
+	n.nodes["b"].isPaused = true
 	require.Zero(t, countReports(n, 5))
 	require.Equal(t, 1, countReports(n, 2))
 	require.Zero(t, countReports(n, 20))
 
 	n = startNetwork(4)
-	n.nodes["a"].ReportsEarlySilence, n.nodes["b"].isPaused, n.nodes["c"].isPaused = true, true, true
+	n.nodes["b"].isPaused, n.nodes["c"].isPaused = true, true
 	require.Zero(t, countReports(n, 20))
+}
+
+func TestHostsAreQuietOnlyLongAfterAShortStallOfAnyNode(t *testing.T) {
+	const ms = time.Millisecond
+	for name, test := range map[string]struct {
+		stalledNode    string
+		stall, elapsed time.Duration
+		expected       bool
+	}{
+		"no stall":                     {"c", 0, 10 * time.Second, true},
+		"a node that has just started": {"c", 0, 5 * time.Second, false},
+		"a stall of 60 ms":             {"c", 60 * ms, 10 * time.Second, true},
+		"a stall of 80 ms":             {"c", 80 * ms, 9 * time.Minute, false},
+		"a stall of this node":         {"a", 80 * ms, 10 * time.Second, false},
+		"an old stall":                 {"c", 240 * ms, 11 * time.Minute, true},
+		"a failure":                    {"c", time.Second, 10 * time.Second, true},
+	} {
+		n := startNetwork(4)
+		n.nodes[test.stalledNode].isPaused = true
+		n.advanceTime(test.stall)
+		n.nodes[test.stalledNode].isPaused = false
+		n.advanceTime(test.elapsed)
+		n.nodes["b"].isPaused = true
+		changes := n.pollLateness(7)
+		require.True(t, changes[len(changes)-1].IsEarlySilence, name)
+		require.Equal(t, test.expected, changes[len(changes)-1].AreHostsQuiet, name)
+	}
 }

@@ -28,8 +28,6 @@ const (
 type Monitor struct {
 	// ReportLateness, if it is set before Run, gets the results of health.Detector.PollLateness. It must not block.
 	ReportLateness func(health.Lateness)
-	// ReportsEarlySilence is that of health.Detector, and must be set before Run.
-	ReportsEarlySilence bool
 	// CountMediaPackets, if it is set before Run, returns the number of datagrams that the media port has read.
 	CountMediaPackets func() uint64
 
@@ -125,7 +123,6 @@ func (m *Monitor) Run(ctx context.Context, self protocol.Node, reportEvent func(
 	defer m.goroutines.Wait()
 	defer m.outgoing.Store(nil)
 	detector := health.NewDetector(self.Incarnation)
-	detector.ReportsEarlySilence = m.ReportsEarlySilence
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

@@ -162,7 +162,6 @@ func runIncarnation(ctx context.Context, config Config, credentials *credentials
 	n.tasks.Go(n.runWatchdog)
 	n.tasks.Go(n.sampleUsage)
 	n.heartbeats.ReportLateness, n.heartbeats.CountMediaPackets = n.reportLateness, n.countMediaPackets
-	n.heartbeats.ReportsEarlySilence = n.config.MovingTransport
 	n.tasks.Go(func() { n.heartbeats.Run(n.ctx, n.self.Node, n.reportHealthEvent) })
 	n.tasks.Go(func() { n.gcPolicy.Run(n.ctx) })
 	if previous.isDraining {

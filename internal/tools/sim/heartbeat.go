@@ -45,7 +45,6 @@ func (m *monitor) runInterval() {
 	for _, event := range m.detector.Step(now, m.received) {
 		m.reportEvent(event)
 	}
-	m.detector.ReportsEarlySilence = n.simulation.moving.includesNode(n)
 	for _, lateness := range m.detector.PollLateness() {
 		n.sendToAgent(cluster.NodeLate(lateness))
 	}
