@@ -70,6 +70,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Acknowledgements in a burst](decisions/acknowledgement-time.md)
 - [Canceled joins and leaves](decisions/canceled-joins.md)
 - [Durable and lossy messages](decisions/messages.md)
+- [The store's size once messages expire](decisions/message-retention.md)
 - [Attributes](decisions/attributes.md)
 - [Hidden participants and the recording mark](decisions/hidden-participants.md)
 - [The recorder](decisions/recorder.md)

@@ -19,6 +19,29 @@ rsfu is the replica design, before its last tuning. Three alternating rounds of 
 Every target is missed. No packet was lost. One round of mediasoup on `comparison-steady` had a delay p99 of 1,163 ms. With 3 workers it was unhealthy on both loads (p99 176 ms; 12% loss).
 4 workers were not tried on the pairs, and might cost mediasoup less. Both servers were about 40% slower than on the host of the first comparison, which gave 1.9× and 1.4× for the release. The release was not run here.
 
+## Commit d33fc29 against 0.3.0
+
+mediasoup was not run again. Both builds ran under one generator, in three alternating rounds of 8 s on an idle 32-core machine. The cells are CPU-seconds.
+
+| Scenario, packets | Nodes, 0.3.0 | Nodes, d33fc29 | Store, 0.3.0 | Store, d33fc29 |
+| --- | --- | --- | --- | --- |
+| `comparison-steady`, 1,144,000 | 8.31, 7.49, 8.44 | 9.25, 8.85, 7.94 | 1.90, 1.80, 1.96 | 2.32, 2.31, 2.07 |
+| `comparison-pairs`, 640,000 | 11.85, 11.36, 11.55 | 15.35, 13.68, 14.14 | 1.93, 2.01, 1.88 | 2.47, 2.45, 2.62 |
+
+The pairs lose a fifth. With 30 pairs on two shared cores, the whole difference was in the standby, and went away with `NoAudioCopies`:
+
+| CPU-seconds in 12 s, two runs | Owner | Standby |
+| --- | --- | --- |
+| 0.3.0 | 3.23, 3.52 | 0.67, 0.76 |
+| 71dd1fe | 3.60, 3.11 | 1.69, 1.45 |
+| The same without copies | 3.44, 3.80 | 0.75, 0.86 |
+
+In the standby's profile, half of the added time is the poll of its sockets, and half the rooms' batches. Decryption is little of it. Each copy is a datagram and a batch of its own, so only fewer datagrams would help, as with silence suppression, which the generator lacks.
+The store's added 0.05 cores were not profiled.
+
+Twice the reference load (`reference-double`) was last run at 02e4f5f, on a host that withheld 30 to 34% of the CPU time. The two nodes used 6.3 to 6.4 cores and lost no packet, at a delay p99 of 87 to 133 ms.
+Joins took 6 to 16 s at p99. One of the three runs withheld a ninth of its packets in pauses, and had one violation.
+
 ## Fixed costs
 
 `small-cluster` has 3 nodes, 3 store members and 44 participants. It used 0.48 cores in the nodes and about 0.43 in the store, against a target of 0.3 in all. Eight clusters ran at once, which may raise both.

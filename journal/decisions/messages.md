@@ -36,7 +36,7 @@ A `send` stays out of a resume's `hello`: 32 pending messages of 16 KiB, with ev
 Only the last was built; the other counts are arithmetic. A lesson of 8 people and 480 messages of 60 bytes, with identities of 36 bytes and names, left 3 segments of 16.5 kB
 and the rest in its snapshot, about 135 bytes a message. The peak thus writes 365 MB of history an hour. With lessons of an hour and an hour of retention, 1.5 hours' worth is live: 550 MB and about 45,000 keys.
 
-A segment of 8 KiB would double the keys. One of 32 KiB would double what every snapshot rewrites. Compression was not tried: identities and names repeat, so it should halve the bytes, and is the next step if the store's size matters.
+A segment of 8 KiB would double the keys. One of 32 KiB would double what every snapshot rewrites. Segments are [compressed since](message-retention.md).
 
 The state has no index of segments, because that would grow with the history. It has at most 90 spans of up to an hour or 512 KiB, which is enough to expire and to account for bytes.
 
