@@ -5,7 +5,6 @@
 ## The question for many machines
 
 Do 200 nodes in three cells and three regions carry 30,000 rooms and 150,000 people, and admit 1,500 joins a second during a fault at a p99 of 2 s? Do the other cells notice a stalled store or a lost cell, when a third of their joins first reach its URLs?
-And does a region's loss take 2 s when 50,000 clients resume cold?
 
 One machine cannot answer that. A client with thinned media costs 1.3 ms of CPU time a second and 0.9 MB in the generator, and 0.9 ms in the nodes (493 clients on four shared cores).
 150,000 thus need 330 cores before TLS, the network and any fault. With 1,500 such clients, those four cores collapsed: the starved clients reconnected, which starved them further.
@@ -16,7 +15,7 @@ One machine cannot answer that. A client with thinned media costs 1.3 ms of CPU 
 | --- | --- |
 | A generator runs the rooms of one cell, and its scenario has only that cell's faults | The checks then accept no effect of another cell's fault, and need no knowledge of cells. A group's key `cell` skips the room names with another home |
 | A host belongs to one cell | Otherwise the reconnects of a lost cell would starve the clients of the others, which would look like a dependency between cells |
-| Each kind of fault hits another cell | What one leaves behind does not spoil the next |
+| One cell has no fault | It shows what the others notice |
 | A lost cell is paused, not killed | A refused connection is the easy case for the joins that first reach its URLs |
 | The stream's people leave after 10 s | It can then last through four faults, and adds only 15,000 people |
 | The report has join and acknowledgement times for each 5 s | A percentile over the whole run cannot show which fault was noticed |
@@ -28,7 +27,7 @@ One run of e048d9e0 with 27 nodes in two cells and 20,000 people, on 37 machines
 - **A join took 1.5 s at p50 and 3.3 s at p99 without any fault,** against 0.7 and 2.0 s in one region.
 - 750 people with thinned media cost 1.0 cores in their node, 0.5 in its host's network, and 1.5 in the generator's host. Each has 37 packets a second on its link.
 - **The loss of a cell made its generators collapse.** Their hosts, with 2,750 people each, had no idle time from then on, ran 4.7 s late, and a worker ran out of its 20,000 descriptors. The people with real media, 560 on each host, were back 1.4 s after the cell at p50.
-  So a worker now has 500 people, the cell's loss comes last, and only one cell loses a region, so that those clients can have more hosts.
+  So a worker now has 600 people, and the loss of a cell or of a region comes last. The region's loss, which followed the cell's here, gave no usable time.
 
 ## The path of a join
 
@@ -40,4 +39,34 @@ A commit or a linearizable read took 95 ms in the leader's region, and 180 ms in
 | At each node of the home | A read, to see whether the room is there or has a foreign record | None if the watch shows an owner. The node must have read the map since that claim, which it does every second, so that it refuses the tokens of a lost cell before it admits anyone to a room from there |
 | The claim of a new room | A second read, for the map's revision | The revision of the last refresh. The transaction compares it, so the proof is unchanged |
 
+Two alternating runs each on four busy cores, with 12 nodes in two cells and three regions, and 180 people at 30 ms: the p50 fell from 1,018 and 1,031 ms to 702 and 704, and the p99 from 1,651 and 1,787 to 1,449 and 1,330. The three steps were not timed apart.
+The owner's lookup also finds a room that started in another cell while its home is lost, which had to wait for that home before.
+
 Rejected: passing the connection through to the owner. It saves the second connection, but a lesson would then depend on a node of another cell.
+
+## 200 nodes in the model
+
+The [overload model](overload-model.md) has one cluster, so it compares a cell with what the service would be without cells: `-regions 3 -room-scale 0.125`, one seed each.
+
+| Per node, over the run | 66 nodes | 200 nodes |
+| --- | --- | --- |
+| `crash`: CPU-seconds; kB of store requests; kB from the watch | 0.27; 53; 56 | 0.26; 109; 132 |
+| `store-stall-joins`: CPU-seconds; votes | 0.55; 332 | 0.89; 1,181 |
+| `region-leader-loss`: kB between nodes | 97 | 372, which fails its check |
+
+`zone-loss` and all other checks passed at both sizes. So one cluster of 200 would work, but its reactions to a fault cost each node two to four times as much.
+
+## 200 nodes on one machine
+
+Cells of 67 nodes in three zones, with three members and 670 people with thinned media each, for 15 s on an otherwise idle machine with 32 cores, at 5895928f. Each figure is one run.
+
+| Cells | A node's cores | MiB | Store kB/s | Peer kB/s | A member's cores | MiB |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 0.086, 0.086 | 47, 47 | 9.4, 9.5 | 1.8, 1.8 | 0.96, 0.96 | 129, 127 |
+| 2 | 0.093, 0.099 | 48, 48 | 9.6, 9.6 | **11.0, 10.7** | 0.97, 1.01 | 130, 133 |
+| 3 † | 0.091 | 51 | 9.6 | **20.1** | 0.60 | 140 |
+| Three separate clusters † | 0.089 | 48 | 9.2 | 1.8 | 0.60 | 139 |
+
+† 201 nodes saturate this machine, so their members batch more and their joins took 2 to 4 s at p99. The other run of each of these rows collapsed while its people joined, with or without cells. The listed run of three cells had 11 violations.
+
+Against three separate clusters under the same saturation, cells cost a node 2% of its CPU time. **Peer traffic grew by 9 kB/s with each cell,** because every node sent and fetched the full lists of nodes every 2 s. They now exchange a digest, and the list only when it has changed.
