@@ -163,7 +163,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 ### Measurements
 
 - [The peak on many machines](decisions/peak-runs.md)
-- [150,000 people in three cells](decisions/cells-at-size.md)
+- [Cells at size](decisions/cells-at-size.md)
 - [The peak with real media at 22e1635](decisions/peak-with-media.md). **Superseded** by [later runs](decisions/peak-runs.md)
 - [The whole peak: 60 nodes and 45,000 participants](decisions/peak.md). **Superseded** by [the runs with real media](decisions/peak-runs.md)
 - [The comparison with mediasoup, and the fixed costs](decisions/mediasoup-comparison.md)

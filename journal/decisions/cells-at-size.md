@@ -1,6 +1,6 @@
-# 150,000 people in three cells
+# Cells at size
 
-[Cells](cells.md), [regions](regions.md) and [rooms of 250](large-rooms.md) had each run only on one machine, with at most 9 nodes.
+[Cells](cells.md), [regions](regions.md) and [rooms of 250](large-rooms.md) had each run only on one machine, with at most 9 nodes. The aim was one run with 150,000 people. **The largest that succeeded had 52,000.**
 
 ## The question for many machines
 
@@ -70,3 +70,52 @@ Cells of 67 nodes in three zones, with three members and 670 people with thinned
 † 201 nodes saturate this machine, so their members batch more and their joins took 2 to 4 s at p99. The other run of each of these rows collapsed while its people joined, with or without cells. The listed run of three cells had 11 violations.
 
 Against three separate clusters under the same saturation, cells cost a node 2% of its CPU time. **Peer traffic grew by 9 kB/s with each cell,** because every node sent and fetched the full lists of nodes every 2 s. They now exchange a digest, and the list only when it has changed.
+With cells of 10 nodes, a further cell adds 1.0 kB/s instead of 2.1. The rest is the map, and does not depend on the number of nodes. The second cell's 9 to 15% more CPU time was not measured again, and includes the fuller machine.
+
+## Why 150,000 people did not run
+
+The rehearsal gave 3 cores per 750 people. With spare time for the faults, that is 1,200 to 1,550 cores, for which the remaining 177 core-hours allowed one attempt.
+
+1. 217 machines with 1,546 cores could not be started. The attempt cost 80 core-hours.
+2. I shortened the run from 200 to 105 s, dropped the region's loss, and started 156 machines with 1,212 cores. That took 118 s instead of the expected 75.
+3. **My mistake:** I handed the start time to the hosts in a file, as in the rehearsal, where copying it took 9 s. On 156 machines it took 31 s, and every host refused a start that was only 54 s ahead.
+4. The remaining budget then carried 492 cores for one run. I gave back the other machines, and ran one cell at its full size beside a small one.
+
+Pass the start time on the command line, after all files are in place.
+
+## 52,000 people in two cells
+
+One run of 25c36ddf: cells of 60 and 9 nodes with 45,400 and 6,700 people, and a stream that added up to 5,000. The small cell's generators had not finished when the budget ended, so all client figures are the large cell's.
+Four of its 19 hosts of clients had no idle time during the stream, one of them because its hypervisor withheld 39%. They are omitted below, by a rule that I chose **after** the run. Three gave no samples for their steady rooms.
+With all samples, the stream's p99 was 7.5 s, and the acknowledgements' 1.6 s. The one saturated host that finished had all 15 violations of the checks 5, 15 and 17.
+
+| Phase | Limit | p50 | p99 | Why the last were last |
+| --- | --- | --- | --- | --- |
+| A join at 30 ms, without a fault | 0.55 s | 0.65 to 0.86 | 1.3 to 1.5 | Not traced. A room's first join also waits for a read and a claim |
+| The same at 80 ms and 1% loss | 1.2 | 1.3 to 1.5 | 2.2 to 2.3 | Not traced. A lost segment stalls a connection for 280 ms |
+| The same at 150 ms and 2% loss | 2.1 | 2.2 to 2.4 | 3.3 to 3.4 | The same, for 350 ms |
+| A join of the stream while a zone is lost | The same | 1.45 | 3.5 | Their first URL or their room's node was paused |
+| The same while the other cell is lost | The same | 1.57 | 3.5 | Their first URL was in that cell |
+| An acknowledgement | 0.22 to 0.36 | 0.23 | 0.62 | The slow links |
+| Restore of real media after the crash | 0.15; 0.37 | 0.48 | 13 | Paused video. Audio was back after 0.76 s at p99 |
+| The same after the zone's loss | 0.38; 0.60 | 0.55 | 17 | The same, after 0.46 s. The interfaces of five of the eight survivors dropped 18,000 packets or more, and carried 117,000 to 140,000 a second |
+
+A join's limit is two connections of four round trips, three more for its transport, and a commit of 190 ms. An acknowledgement's is one round trip and that commit. So 2 s at p99 is below the limit for the 15% of people on the slowest link.
+
+| CPU time of the large cell's machines | Computing | Kernel | Disk | Idle | Withheld |
+| --- | --- | --- | --- | --- | --- |
+| Store: steady; during the stream | 18; 24% | 24; 25% | 8; 7% | 45; 36% | 6; 7% |
+| Nodes | 20; 28% | 24; 25% | 0% | 46; 40% | 9; 7% |
+| Clients | 29; 37% | 27; 29% | 0% | 37; 28% | 8; 6% |
+
+The median node used 0.91 cores and 494 MiB in the large cell, and 0.83 and 438 in the small one. A member of the large cell used 0.9 cores and 262 MiB. A commit took 180 to 210 ms throughout, so the machines waited for the distance.
+Rooms of 249 were joined in 0.65 s at p50 and 1.25 s at p99, over 50 s and at 30 ms.
+
+The stall of the other cell's store changed nothing. Its loss delayed joins by 0.3 s at p50, and acknowledgements by 20 to 30 ms. Its 6,700 clients searched at the large cell's URLs meanwhile; **50,000 would cost seven times as many handshakes, which was not measured.**
+
+## What stands in the way
+
+- **The second connection.** A load balancer or a token's URL that led to the room's owner would save four round trips for nearly every join. The application would then have to know the owner.
+- **The commit across regions,** which is the price of losing no change with a region. It takes two round trips from a region without the leader.
+- **A saturated generator does not recover,** because its late clients reconnect, which makes them later. Their nodes relayed ever more of them, 2,800 flows at the end. Real clients do not share a processor, but the recovery of a whole cell can therefore not be timed at this density.
+- 440 rooms were moved by rebalancing, most of them before any fault. The pinned rooms with real media make five nodes far busier than the rest, which may be the cause.
