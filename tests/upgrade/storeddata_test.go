@@ -49,7 +49,8 @@ type expectation struct {
 }
 
 func TestStoredDataOpensWhole(t *testing.T) {
-	portLock, err := fileutil.LockFile(filepath.Join(os.TempDir(), fmt.Sprintf("rsfu-port-%d.lock", storedDataFirstPort)), os.O_WRONLY|os.O_CREATE, 0o666)
+	// The lock is not in $TMPDIR, which differs between concurrent runs of .ci/test.
+	portLock, err := fileutil.LockFile(fmt.Sprintf("/tmp/rsfu-port-%d.lock", storedDataFirstPort), os.O_WRONLY|os.O_CREATE, 0o666)
 	require.NoError(t, err)
 	defer portLock.Close()
 	for _, commit := range storedDataCommits {
