@@ -13,4 +13,7 @@ The difference between one class and none was too close to the noise, so five cl
 
 With five classes, LiveKit's last student had no audio packets in all three runs. It was not traced. One browser then holds 25 pages with several audio contexts each, so the fault may be the benchmark's.
 
-LiveKit showed no time without a picture on 1 Mbit/s here. An earlier trial on a saturated machine had 17 to 24%.
+A later series ran six cases side by side, on a host that withheld 7 to 22% of the CPU time. The idle cluster then took 24 to 30% of a core, and one class added about 1% in the two runs that were not starved.
+It included the class of 25 on 1 Mbit/s, in which LiveKit's student had no picture and lost 54 to 55% of the audio in all three runs. Its settings other than the defaults were not tried.
+
+In the first series, LiveKit showed no time without a picture 1:1 on 1 Mbit/s. An earlier trial on a saturated machine had 17 to 24%.

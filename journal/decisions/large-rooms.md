@@ -69,6 +69,23 @@ The same, with `MaxSmallRoomSize` set to 13.
 Joins get 3 to 14 times cheaper, but a new standby saves only 2 to 5 ms, beside 25 to 40 DTLS handshakes. Classes do not use it, because promises would get weaker: a chorus of more than four waits a round trip,
 each first unmute costs 80 offers and cannot be hedged until the standby's has arrived, a muted track has no `mediaStreamTrack`, and a transport that is negotiating cannot move.
 
+### A mass unmute
+
+`lecture-unmute` had a p99 of 0.7 to 1.0 s. The guess was that four spare streams and four offers at once were too few. A build that printed each sample with the time for which its track was not selected ran beside one with
+12 spare streams and a burst of 8 offers, twice, on 16 cores each of an otherwise idle machine. Times are in ms.
+
+| | 4 spare streams | 12, and 8 offers |
+| --- | --- | --- |
+| All samples: p50; p99 | 249; 762 and 379; 941 | 243; 786 and 338; 580 |
+| Share that was selected throughout | 26% and 24% | 55% and 94% |
+| Those: p50; p99 | 175; 252 and 178; 277 | 213; 318 and 334; 576 |
+| The others' time without selection, p99 | 482 and 570 | 417 and 330 |
+| The rest of their time: p50; p99 | 265; 443 and 372; 781 | 181; 401 and 543; 707 |
+| Memory of the load generator, MiB | 587 and 661 | 646 and 752 |
+
+The larger limits did not reach the aim of 260 ms, and every client would hold eight more receivers, so they were not kept. With them, even the tracks that needed no answer were slower,
+which suggests that the node's work for 249 selections and offers per change is the next limit. That was not profiled. The time without selection is by design: 124 microphones share 12 slots.
+
 ## Wrong guesses and failures
 
 - **An unmuted microphone was forced into the first 12.** With 12 speakers, the next loudness report displaced it again 100 ms later, before its own speech was detected. That cost two rounds of offers for nothing, so it now ranks behind all who speak.

@@ -36,6 +36,8 @@ A build that logged every frame of the screen and every allocation showed three.
 | The pacer | 3 | 1,000, 1,000, 1,200 | 0, 0, 8.2% |
 | Both | 3 | 900, 933, 1,000 | 0% |
 
+On 20 Mbit/s the quantizer cost no frames: two alternating runs of `class-tiles-screen` on four busy cores had 4.0 and 4.8 a second with it, and 3.9 and 4.3 without.
+
 The third change showed no gain on that machine: the tutor's gap was 867 ms before, in one run, and 833 to 1,000 ms after. The 1.2 s had been the busy machine's.
 It stays because it saves a keyframe of each video and the repairs of the whole gap, which `TestLimitedNewLinkCarriesNothingBeforeTheKeyframes` counts.
 
