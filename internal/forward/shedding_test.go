@@ -255,6 +255,7 @@ func TestStandbyReportsItsClientsAsSoonAsItsOwnerIsLate(t *testing.T) {
 	room.sendCopies(10)
 	require.Zero(t, room.router.shedding.report.Clients)
 	room.router.nextMaintenanceAt = room.now.Add(time.Hour)
+	room.markScheduled() // Otherwise a worker of the pool runs the task too.
 	room.HedgeAudio(50 * time.Millisecond)
 	room.runBatch(room.next.tasks...)
 	require.Equal(t, overload.ClientCounts{Hedged: len(room.participants)}, room.router.shedding.report.Clients)
