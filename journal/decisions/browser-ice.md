@@ -17,6 +17,7 @@ None of this is specified. It comes from libwebrtc's `BasicIceController`, and f
 | Chromium selects the standby when the active node has been silent for about 3 s | A passive standby relays to the active replica |
 | Firefox checks the candidates in the order of their lines, and starts no check after a nomination | The standby's lines come first |
 | Firefox closes its previous socket when a restart's nomination arrives | The node's media changes its address together with the nomination |
+| Both echo a receiver reference time without any negotiation, unless their SRTCP replay window rejects it | That is [their vote](two-winners.md#a-browsers-vote) |
 | Firefox checks only its selected pair | The standby sends a check every second, which also keeps a NAT's mapping open |
 
 The final layout's three advance packets, and the six of a reclaim, were sent once each at 80 ms RTT, also from index 40,000 with a checkpoint that was 4,000 packets old. All 6 takeovers in Chromium and all 8 in Firefox
@@ -49,32 +50,51 @@ We also considered a node that stays ICE-lite, and a standby that withholds its 
 | One test run in 20 resumed with a new transport | The SDK closed the crashed owner's link between the welcome of a resume and the `move` | It keeps that link for 3 s |
 
 ## The gate
-[Performance](../../docs/performance.md#a-fault-in-a-lesson) has the ordinary faults. These are from `npm run benchmark:hard-cases`: a pair with small cameras, and one run each on one to three cores of a busy machine, so differences below about 300 ms are noise.
-A cell has the longest gap of the video and of the audio, in ms. The student is at 80 ms RTT, except on TCP and TURN. While its page is blocked, only the tutor measures.
+[Performance](../../docs/performance.md#a-fault-in-a-lesson) has the ordinary faults. These are from `npm run benchmark:hard-cases`: a pair with small cameras, and two runs of each case, four at a time on five cores of a busy machine.
+Differences below about 200 ms are noise. A cell has the longest gap of the video and of the audio, in ms. The student is at 80 ms RTT, except on TCP and TURN. While its page is blocked, only the tutor measures.
 
 | Case | Chromium, two links | Moving | Firefox, two links | Moving |
 | --- | --- | --- | --- | --- |
-| A resume after a silent change of address | 990; 641 | 974; 429 | 1,057; 418 | 853; 315 |
-| The same during a crash | 1,257; 1,128 | 1,487; 1,116 | 1,508; 1,399 | 1,593; 1,062 |
-| A crash on TCP | 152; 190 | 112; 536 | 204; 195 | 80; 337 |
-| A crash on TURN | 159; 209 | 124; 123 | 211; 482 | 99; 271 |
-| A crash while the page is blocked for 8 s | 7,385; 7,306 | 161; 130 | Not measured | 118; 145 |
-| A dead standby, likewise | 63; 176 | 80; 158 | 55; 62 | 47; 68 |
-| Two crashes 3 s apart | 390; 247 | 236; 179 | 138; 215 | 140; 214 |
-| Both nodes crash | 709; 703 | 579; 511 | 638; 380 | 656; 478 |
-| The owner's media port is unreachable for one client | 4,365; 3,893 | 3,699; 3,229 | 4,145; 3,627 | 4,452; 4,460 |
+| A resume after a silent change of address | 1,060–1,134; 580–698 | 898–969; 372–717 | 1,096–1,173; 514–613 | 695–832; 616–819 |
+| The same during a crash | 1,378; 1,221–1,279 | 1,423–1,498; 793–952 | 1,472–1,636; 1,302–1,461 | 1,240–1,295; 991–1,187 |
+| A crash on TCP | 118–148; 152–246 | 57–82; 103–141 | 110–153; 147–182 | 87; 123, in one run |
+| A crash on TURN | 122–170; 179–206 | 63; 126, in one run | 139–146; 234–273 | 60–125; 97–134 |
+| A crash while the page is blocked for 8 s | 7,638–7,667; 7,700–7,726 | 111–202; 155–201 | 7,425–7,486; 7,397–7,411 | 96–186; 106–260 |
+| A dead standby, likewise | 62–63; 82–130 | 62–64; 91–116 | 56–80; 179–183 | 63–65; 91–92 |
+| Two crashes 3 s apart | 357–364; 293–335 | 194–224; 171–178 | 213–251; 240–245 | 175–210; 211–257 |
+| Both nodes crash | 714–780; 501–601 | 816–955; 577–735 | 826–845; 546–557 | 785–1,044; 507–567 |
+| The owner's media port is unreachable for one client | 4,239–4,654; 3,715–4,138 | 3,999–4,401; 3,433–3,902 | 4,289–4,496; 4,312–4,384 | 4,277–4,355; 3,726–4,126 |
 
-On six cores, three more crashes on TCP gave Chromium 51 to 82 ms of video and 65 ms of audio, against 57 to 107 and 110 on two links, so the longer audio gaps in that row did not repeat.
-A crash in a class of 40 with simulcast, on six cores of a saturated machine, froze the tutor for 450 ms with 2 keyframes, against 1,033 ms with 40, in one run.
-In Firefox, one run of the 720p pair on that machine had gaps of 65, 177 and 133 ms, against 141, 283 and 124, at 360p for part of the time. Firefox reports no count of keyframes.
+Two trials never reached their fault, so we repeated their setup:
+
+- **Firefox on TCP** had no pair to the standby after 30 s in 3 of 6 further trials. The owner's nomination arrives while the standby's check is still in progress, and Firefox then never finishes that check. Each ICE restart repeats the race, and the room uses its second links meanwhile. Delaying the nomination should end that, but would also delay every resume on TCP.
+- **Chromium on TURN** had no standby link, for a reason that we did not record. Of 18 further trials, one gathered no candidate at all, in either page. The tests' coturn had a port that was checked only for TCP, which is the likely cause. In another, the standby was ready but the wait for that expired.
+
+The class of 40 with simulcast ran on an idle machine with 32 cores, at 80 ms RTT and commit 0b60065, three times in turn on each design. A cell has the tutor's longest frame gap after a crash, a pause and a planned restart, in ms.
+
+| | Two links | Moving |
+| --- | --- | --- |
+| Chromium, class of 40 | 300; 483–533; 233–333, with 40 keyframes each | 167–200; 133–200; 33–100, with none |
+| The same, the slowest of 38 classmates at 15 frames/s | 267; 400–417; 134–200 | 200; 267–333; 133–200 |
+| Firefox, class of 40 | 250–283; 465–524; 167–233 | 67–150; 174–249; 51–67 |
+| The same, the slowest classmate | 134–167; 298–359; 178–183 | 150–167; 184–217; 133–150 |
+| Firefox, pair | 152–164; 363–382; 125–143 | 122–143; 207–248; 40–47 |
+
+All 27 faults of the second column moved the transports, and kept 720p. On two links Firefox fell to 360p in 8 of 18. Firefox reports no count of keyframes, and got no request for one.
 An audit of the uplink's nonces across a pause and a crash found 26 and 28 repeated packets in the two browsers, all identical to their originals.
 
-**The option stays off in both browsers.** These stand in the way:
+The whole browser suite ran three times with the flag on every node. Six tests of `links`, and one each of `collisions`, `lifecycle`, `relay` and `sync`, assert what only second links do, and now opt out. One helper read Firefox's selected pair during an ICE restart. The third run had no failure.
+The test of `sync` showed a real cost. With audio that is 400 ms late, a crash left it 350 ms behind the video for a second, because the browser plays the outage's audio instead of skipping it.
 
-- A lost zone is worse with [the moving transport](moving-transport.md) for Go clients, and was not run with browsers.
-- A switch during a takeover needs one more round trip, because the node's ICE restart waits for `moved`.
-- Under loss, the frame gap can exceed 200 ms and reached 933 once. A subscriber that has lost a packet just before the fault needs a keyframe, because a browser cannot resend it.
-- The next standby can continue the transports only 3 to 4 s after a move. It needs a receiver report for each stream, and Chromium sends one for audio about every 5 s.
+**Both browsers pass their own cases, so the SDK's option is on by default. The nodes' flag stays off, so by default no transport moves.** [A lost zone](moving-transport.md#the-gate) is worse with it, because of work on the nodes that a browser causes too. That was measured only with Go clients.
+
+These remain with the flag on:
+
+| What | Cause |
+| --- | --- |
+| The frame gap after a pause can exceed 200 ms | 120 ms of detection, a round trip and up to a frame interval are 233 ms at 80 ms RTT, less what the jitter buffer holds. A busy host delays heartbeats by over 100 ms, and a move cannot be reversed, so the detection was not shortened |
+| Under loss, some cameras need a keyframe | A subscriber has lost a packet just before the fault, and a browser cannot resend what the owner has acknowledged. Only [a copy of the uplink](uplink-copies.md) prevents that, for 12% more of the nodes' CPU time, and their load is what keeps the flag off |
+| The next standby can continue the transports only some seconds after a move | It needs [the vote](two-winners.md#a-browsers-vote) and a receiver report for each stream, and Chromium sends one for audio about every 5 s |
 
 ## Why a class froze for seconds on two links
 An earlier trial saw a class of 25 freeze for 3 to 8 s after a crash. On an idle machine the same class has a gap of 233 to 267 ms. With all 25 browsers and the nodes on two cores of a busy machine, a crash froze the tutor for 2.6 s and a classmate for 3.5 s,
@@ -82,4 +102,3 @@ and there were gaps of 1.0 to 1.4 s without any fault. The cause is the lack of 
 
 ## Not tested
 Safari, phones, a real change between Wi-Fi and a cellular network, and a client whose UDP reaches only the owner. Chromium should give up the standby's TCP pair in that case, although it still answers on it, so the standby would take the room for movable.
-The standby's relay has a test in `internal/forward` and the case `owner-port-unreachable`, but no browser test, because the owner replaces a silent transport at about the time at which Chromium selects the standby.

@@ -24,9 +24,9 @@ export interface JoinOptions {
    */
   hedgedAudio?: boolean;
   /**
-   * Lets the standby continue this transport in Chromium and Firefox, on nodes with `--moving-transport`. A takeover then costs
-   * no keyframe and no audio. It is off by default, because the nodes' flag is. journal/decisions/browser-ice.md has the
-   * measurements.
+   * Lets the standby continue this transport in Chromium and Firefox, so that a takeover costs no keyframe and no audio. It has
+   * no effect unless the nodes run with `--moving-transport`. `false` keeps the page's keys on one node, and its room on its
+   * second links. Default: `true`.
    */
   movingTransport?: boolean;
   /** `relay` sends media only through the cluster's TURN servers. Default: `all`. */
@@ -51,7 +51,7 @@ export function resolveJoinOptions(options: JoinOptions): ResolvedJoinOptions {
     autoSubscribe = true,
     standby = true,
     hedgedAudio = false,
-    movingTransport = false,
+    movingTransport = true,
     iceTransportPolicy = "all",
     timeoutMs = DEFAULT_JOIN_TIMEOUT_MS,
   } = options;

@@ -9,10 +9,12 @@ import { useFixture } from "../support/fixture.js";
 const COLLISION_COUNT = 200;
 const COLLISIONS_PER_ICE_RESTART = 10;
 const COLLISIONS_PER_PLAYBACK_CHECK = 25;
+const NODE_RESTART_COUNT = 6;
 const MESSAGE_TIMEOUT_MS = 30_000;
 
 // The default rate limit would only stretch the test.
-const fixture = useFixture("--change-rate=10000");
+const fixture = useFixture("--change-rate=10000", "--moving-transport");
+fixture.joinOptions = { movingTransport: false };
 
 /** Holds a browser's offer to the owner in its relay until that node has made an offer too. */
 class Collider {
@@ -96,6 +98,33 @@ test(`${COLLISION_COUNT} forced collisions, some crossing an ICE restart, settle
 
   context.diagnostic(`${collider.collisionCount} collisions, ${collider.iceRestartCollisionCount} with an ICE restart`);
   assert.ok(collider.iceRestartCollisionCount >= COLLISION_COUNT / COLLISIONS_PER_ICE_RESTART);
+  for (const participant of [tutor, student]) {
+    assert.equal(await participant.countTransports(), 1);
+    assert.deepEqual([...participant.page.errors, ...(await participant.getRecord()).warnings], []);
+  }
+});
+
+// On a moving transport, the node offers every ICE restart.
+test(`${NODE_RESTART_COUNT} ICE restarts of the node that cross an offer of the browser settle on one transport`, async () => {
+  const relay = await fixture.startRelay();
+  const [seenUfrags, messages] = [new Set(), new EventEmitter()];
+  const waitForMessage = (name) => once(messages, name, { signal: AbortSignal.timeout(MESSAGE_TIMEOUT_MS) });
+  let provokeBrowserOffer;
+  relay.inspectMessage = async (sender, { negotiation: { reply, offer } = {} }) => {
+    if (sender === "node" && reply) messages.emit(reply.outcome);
+    if (sender === "browser" && offer) messages.emit("offer");
+    const ufrag = sender === "node" && offer?.sdp.match(/a=ice-ufrag:(\S+)/)[1];
+    if (!ufrag || seenUfrags.has(ufrag)) return;
+    seenUfrags.add(ufrag);
+    if (provokeBrowserOffer) await Promise.all([waitForMessage("offer"), provokeBrowserOffer()]);
+  };
+  const [tutor, student] = await fixture.joinPair({ relay, movingTransport: true, standby: false });
+  // The outcome of the change is queued behind the held offer.
+  provokeBrowserOffer = () => student.page.evaluate(() => void application.toggleScreen());
+  for (let count = 0; count < NODE_RESTART_COUNT; count++) {
+    await Promise.all([waitForMessage("collided"), restartIce(student)]);
+    await Promise.all([tutor.waitForPlayback(await countLocalTracks(student)), student.waitForPlayback(2)]);
+  }
   for (const participant of [tutor, student]) {
     assert.equal(await participant.countTransports(), 1);
     assert.deepEqual([...participant.page.errors, ...(await participant.getRecord()).warnings], []);

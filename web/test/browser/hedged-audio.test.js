@@ -9,6 +9,8 @@ import { useFixture, waitForPairPlayback } from "../support/fixture.js";
 import { waitUntil } from "../support/wait.js";
 
 const fixture = useFixture();
+// A short pause could otherwise move the transports, which closes the second links.
+fixture.joinOptions = { movingTransport: false };
 
 /** Returns `field` of the audio statistics of `type`, for each connection of `participant` that is open. */
 function listAudioCounts({ page }, type, field) {

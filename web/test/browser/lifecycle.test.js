@@ -140,7 +140,8 @@ test("a session that the cluster ends removes its participants and tracks", asyn
 
 test("a Web Audio graph that follows trackUpdated has a signal after a move, and none after an unsubscription", async () => {
   const relay = await fixture.startRelay();
-  const [, student] = await fixture.joinPair({ relay });
+  // Only a change to the second link replaces the track.
+  const [, student] = await fixture.joinPair({ relay, movingTransport: false });
   const analyser = await student.page.evaluateHandle(() => {
     const context = new AudioContext();
     const analyser = new AnalyserNode(context, { fftSize: 32768 });

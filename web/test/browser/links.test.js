@@ -10,6 +10,8 @@ import { assertRestoredInTime, RESTORE_LIMIT_MS } from "../support/limits.js";
 import { waitUntil } from "../support/wait.js";
 
 const fixture = useFixture();
+// Safari and unknown browsers always change to their second links, and the others do if their room cannot move.
+fixture.joinOptions = { movingTransport: false };
 
 async function joinLinkedPair() {
   const pair = await fixture.joinPair();

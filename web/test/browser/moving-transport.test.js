@@ -8,7 +8,7 @@ import { after, afterEach, before, test } from "node:test";
 import { IS_FIREFOX } from "../support/browser.js";
 import { DevCluster } from "../support/cluster.js";
 import { Fixture, waitForPairPlayback } from "../support/fixture.js";
-import { describeTransport, joinMovingPair, waitForCoverage } from "../support/moving.js";
+import { describeTransport, waitForCoverage } from "../support/moving.js";
 import { waitUntil } from "../support/wait.js";
 
 const NODE_FLAG = "--moving-transport";
@@ -34,18 +34,23 @@ async function failOwner(pair, action) {
   return owner;
 }
 
-async function assertFirstTransports(pair) {
-  for (const participant of pair) {
-    await participant.assertContinuity();
-    assert.equal(await participant.getSendingIndex(), 0);
-  }
+const listSendingIndexes = (pair) => Promise.all(pair.map((participant) => participant.getSendingIndex()));
+
+/** Returns the standby, and the connections that it can continue. A stall during the join may have replaced the first ones. */
+async function joinCoveredPair(studentOptions) {
+  const pair = await fixture.joinPair(studentOptions);
+  return { pair, standby: await waitForCoverage(fixture), indexes: await listSendingIndexes(pair) };
+}
+
+async function assertSameTransports(pair, expectedIndexes) {
+  for (const participant of pair) await participant.assertContinuity();
+  assert.deepEqual(await listSendingIndexes(pair), expectedIndexes);
 }
 
 // The browser follows a nomination of a pair with a higher priority, and its SRTP follows the advance packets.
 test("a crash moves the media while no message reaches the page", async () => {
   const relay = await fixture.startRelay();
-  const pair = await joinMovingPair(fixture, { relay });
-  await waitForCoverage(fixture);
+  const { pair, indexes } = await joinCoveredPair({ relay });
   const start = await describeTransport(pair[1]);
   const releaseMessages = relay.holdNodeMessages();
   await fixture.cluster.runNodeAction((await fixture.cluster.getRoom(fixture.room)).owner, "kill");
@@ -59,13 +64,12 @@ test("a crash moves the media while no message reaches the page", async () => {
   );
   releaseMessages();
   await waitForPairPlayback(pair);
-  await assertFirstTransports(pair);
+  await assertSameTransports(pair, indexes);
 });
 
 // The higher NOMINATION outranks a woken owner. A publisher resends what a NACK names before the node has seen a gap.
 test("a woken owner does not get the transports back, and a drain follows without a keyframe for every camera", async () => {
-  const pair = await joinMovingPair(fixture);
-  await waitForCoverage(fixture);
+  const { pair, indexes } = await joinCoveredPair();
   const countKeyframes = async () =>
     (await Promise.all(pair.map(describeTransport))).reduce((sum, { decodedKeyframeCount }) => sum + decodedKeyframeCount, 0);
   const startCount = await countKeyframes();
@@ -75,17 +79,49 @@ test("a woken owner does not get the transports back, and a drain follows withou
   await waitForCoverage(fixture);
   assert.equal((await describeTransport(pair[0])).nodePort, nodePort);
   await failOwner(pair, "restart");
-  await assertFirstTransports(pair);
+  await assertSameTransports(pair, indexes);
   // Two links need one for each camera and move. A stalled process can cause some too.
   assert.ok((await countKeyframes()) - startCount < 4);
 });
 
+// The browser echoes a receiver reference time in its next RTCP report, unless its SRTCP replay window rejects the packet.
+test("a page that a dialog blocks votes for the owner after the death of its standby", async () => {
+  const { pair, standby, indexes } = await joinCoveredPair();
+  const opened = new Promise((resolve) => pair[1].page.once("dialog", resolve));
+  const answered = pair[1].page.evaluate(() => confirm("End the exercise?"));
+  const dialog = await opened;
+  await fixture.cluster.runNodeAction(standby, "kill");
+  await waitUntil("the owner has reclaimed both transports", async () =>
+    (await fixture.cluster.readNodeMetrics()).some((node) => node.rsfu_mirror_reclaims_total >= 2),
+  ).finally(() => dialog.accept());
+  await answered;
+  await waitForPairPlayback(pair);
+  await assertSameTransports(pair, indexes);
+});
+
 if (!IS_FIREFOX) {
+  // Chromium selects the standby's pair when the owner's is silent.
+  test("the standby relays the first transport of a page that loses the owner's packets, and the room stays", async () => {
+    const relay = await fixture.startRelay();
+    const { pair, standby, indexes } = await joinCoveredPair({ relay });
+    const [{ epoch }, start] = [await fixture.cluster.getRoom(fixture.room), await describeTransport(pair[1])];
+    const ownerPort = await relay.findNodePort(start.nodePort);
+    relay.filterPacket = (sender, _, nodePort) => sender === "browser" || nodePort !== ownerPort;
+    await waitUntil("the standby relays media", async () =>
+      (await fixture.cluster.readNodeMetrics()).some(
+        ({ name, rsfu_relay_packets_total: count }) => name === standby && count > 200,
+      ),
+    );
+    await waitForPairPlayback(pair);
+    await assertSameTransports(pair, indexes);
+    assert.equal((await fixture.cluster.getRoom(fixture.room)).epoch, epoch);
+  });
+
   // Chromium stays controlled if the node has made the first offer and the ICE restarts, and checks a candidate that comes later.
   test("a transport moves after a resume, an offer of the browser and the death of its first standby", async () => {
     const relay = await fixture.startRelay();
-    const pair = await joinMovingPair(fixture, { relay });
-    await fixture.cluster.runNodeAction(await waitForCoverage(fixture), "kill");
+    const { pair, standby, indexes } = await joinCoveredPair({ relay });
+    await fixture.cluster.runNodeAction(standby, "kill");
     relay.changeAddress();
     await waitForPairPlayback(pair);
     const start = await describeTransport(pair[1]);
@@ -99,11 +135,11 @@ if (!IS_FIREFOX) {
     await fixture.cluster.runNodeAction(owner, "kill");
     for (const participant of pair) await participant.waitForEpochAfter(epoch);
     await Promise.all([pair[0].waitForPlayback(3), pair[1].waitForPlayback(2)]);
-    await assertFirstTransports(pair);
+    await assertSameTransports(pair, indexes);
   });
 
   test("a room with a browser that does not move uses its second links", async () => {
-    const pair = await joinMovingPair(fixture, { movingTransport: false });
+    const pair = await fixture.joinPair({ movingTransport: false });
     for (const participant of pair) await participant.waitForStandby();
     await failOwner(pair, "kill");
     for (const participant of pair) {

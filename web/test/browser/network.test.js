@@ -1,5 +1,3 @@
-/* global application */
-
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -46,7 +44,7 @@ test("media flows over ICE-TCP when UDP is blocked", async () => {
   const relay = await fixture.startRelay();
   relay.isTcpOnly = true;
   const [, student] = await fixture.joinPair({ relay });
-  assert.equal((await student.page.evaluate(() => application.getSelectedCandidate())).protocol, "tcp");
+  assert.equal((await student.waitForSelectedCandidate()).protocol, "tcp");
 });
 
 for (const wakeUpIntervalMs of [1000, 60_000]) {

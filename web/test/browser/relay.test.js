@@ -14,7 +14,8 @@ for (const blocksSignaling of [true, false]) {
     let ownerUrl, ownerPort;
     network.inspectMessage = (_, { epoch, welcome }) => void (ownerUrl ??= epoch && welcome?.node.url);
     network.filterPacket = (_, __, nodePort) => Boolean((ownerPort ??= nodePort));
-    const [tutor, student] = await fixture.joinPair({ relay: network });
+    // moving-transport.test.js has the case in which the standby relays the first transport.
+    const [tutor, student] = await fixture.joinPair({ relay: network, movingTransport: false });
     await student.waitForStandby();
     const { epoch } = await fixture.cluster.getRoom(fixture.room);
 

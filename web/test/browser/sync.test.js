@@ -9,7 +9,8 @@ import { joinWithDelayedAudio, MAX_SKEW_MS, measureSkewMs, waitForSynchronizatio
 const fixture = useFixture();
 
 test("video waits for late audio, also after a takeover and a planned move", async (context) => {
-  const [, student] = await joinWithDelayedAudio(fixture);
+  // The SDK carries the delay to the receivers of the second link. A moved transport keeps its receivers.
+  const [, student] = await joinWithDelayedAudio(fixture, { movingTransport: false });
   await waitForSynchronization(context, student, ["audio", "video"]);
   for (const action of ["restart", "kill"]) {
     const { owner, epoch } = await fixture.cluster.getRoom(fixture.room);

@@ -1,5 +1,3 @@
-/* global application */
-
 import assert from "node:assert/strict";
 import { test } from "node:test";
 
@@ -18,7 +16,7 @@ for (const protocol of ["tcp", "udp"]) {
     context.after(() => fixture.stop());
     await fixture.start(...coturn.nodeFlags);
     const pair = await fixture.joinPair({ iceTransportPolicy: "relay" });
-    assert.equal((await pair[1].page.evaluate(() => application.getSelectedCandidate())).candidateType, "relay");
+    assert.equal((await pair[1].waitForSelectedCandidate()).candidateType, "relay");
     // A move of the room would give the student new transports, and hide that it does not repair its own.
     const { owner } = await fixture.cluster.getRoom(fixture.room);
     for (const node of await fixture.cluster.listNodeNames())

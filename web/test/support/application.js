@@ -197,11 +197,11 @@ export class Application {
     };
   }
 
-  /** Returns the local ICE candidate that carries the media. */
+  /** Returns the local ICE candidate that carries the media. Firefox reports none during an ICE restart. */
   async getSelectedCandidate() {
     const stats = await this.findPlayer("video").track.getStats();
     const pairId = [...stats.values()].find(({ type }) => type === "transport").selectedCandidatePairId;
-    return stats.get(stats.get(pairId).localCandidateId);
+    return stats.get(stats.get(pairId)?.localCandidateId);
   }
 
   findPlayer(kind) {

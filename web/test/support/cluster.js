@@ -13,6 +13,9 @@ export const RSFU_BINARY = join(import.meta.dirname, "../../../bin/rsfu");
 /** Firefox sends no media to a loopback address. */
 export const MEDIA_IP = process.env.RSFU_TEST_MEDIA_IP ?? "127.0.0.1";
 
+/** Flags for the nodes of every test, separated by spaces. */
+const COMMON_NODE_ARGUMENTS = process.env.RSFU_TEST_NODE_FLAGS?.split(" ") ?? [];
+
 const METRICS_TIMEOUT_MS = 1000;
 
 const runCommand = promisify(execFile);
@@ -27,7 +30,7 @@ export class DevCluster {
   static async startWith(devArguments, nodeArguments) {
     const directory = await mkdtemp(join(tmpdir(), "rsfu-browser-"));
     const commandArguments = ["dev", "--first-port=0", "--store-members=1", `--directory=${directory}`];
-    commandArguments.push(...devArguments, "--", `--media-ip=${MEDIA_IP}`, ...nodeArguments);
+    commandArguments.push(...devArguments, "--", `--media-ip=${MEDIA_IP}`, ...COMMON_NODE_ARGUMENTS, ...nodeArguments);
     const child = spawn(RSFU_BINARY, commandArguments, { stdio: ["ignore", "pipe", "inherit"] });
     const exited = once(child, "exit");
     let url;

@@ -1,5 +1,6 @@
 import { spawn } from "node:child_process";
-import { randomUUID } from "node:crypto";
+import { randomInt, randomUUID } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtemp, rm, writeFile } from "node:fs/promises";
 import { createServer } from "node:net";
@@ -9,12 +10,18 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { MEDIA_IP } from "./cluster.js";
 
+/** These ports are below the ephemeral range, so no other socket takes one while coturn is stopped. */
+const [MIN_PORT, MAX_PORT] = [8100, 9900];
+
+/** Returns a port that is free for both UDP and TCP, because coturn binds both. */
 async function findFreePort() {
-  const server = createServer().listen(0, MEDIA_IP);
-  await once(server, "listening");
-  const { port } = server.address();
-  await once(server.close(), "close");
-  return port;
+  const port = randomInt(MIN_PORT, MAX_PORT);
+  const sockets = [createServer().listen(port, MEDIA_IP), createSocket("udp4").bind(port, MEDIA_IP)];
+  const results = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
+  await Promise.all(sockets.map((socket) => once(socket.close(), "close")));
+  const error = results.find(({ reason }) => reason)?.reason;
+  if (error && error.code !== "EADDRINUSE") throw error;
+  return error ? findFreePort() : port;
 }
 
 /** Starts coturn on `MEDIA_IP`, and returns the flags with which a node names it, and a function that stops it for a time. */

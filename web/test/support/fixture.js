@@ -12,6 +12,8 @@ export class Fixture {
   room = randomUUID();
   /** Flags of `rsfu dev`, if they are set before `start`. */
   devArguments = [];
+  /** Defaults for the options of `joinRoom`. */
+  joinOptions = {};
   #pages = [];
   #relays = [];
   #chromiumArguments;
@@ -59,7 +61,7 @@ export class Fixture {
   async joinRoom(identity, { relay, ...options } = {}) {
     const participant = await this.openParticipant();
     const { token, urls } = await this.cluster.fetchCredentials(this.room, identity);
-    await participant.join({ token, urls: urls.map((url) => relay?.rewriteUrls(url) ?? url), ...options });
+    await participant.join({ token, urls: urls.map((url) => relay?.rewriteUrls(url) ?? url), ...this.joinOptions, ...options });
     return participant;
   }
 

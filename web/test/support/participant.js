@@ -76,6 +76,10 @@ export class Participant {
     return this.page.evaluate((kind) => application.findPlayer(kind).getInboundStats(), kind);
   }
 
+  waitForSelectedCandidate() {
+    return waitUntil("a pair is selected", () => this.page.evaluate(() => application.getSelectedCandidate()));
+  }
+
   describePlayback(startTime) {
     return this.page.evaluate((startTime) => application.describePlayback(startTime), startTime);
   }

@@ -68,6 +68,11 @@ export class Relay {
     for (const { udpRelay } of this.#udpRelays.values()) udpRelay.dropExistingFlows();
   }
 
+  /** Returns the port for `filterPacket` of the node that the browser reaches at `relayPort`. */
+  async findNodePort(relayPort) {
+    for (const [nodePort, { port }] of this.#udpRelays) if ((await port) === relayPort) return nodePort;
+  }
+
   #dropsSignaling(nodeUrl) {
     return this.isDown || this.isSignalingDown || this.unreachableUrls.has(nodeUrl);
   }

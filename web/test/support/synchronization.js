@@ -12,11 +12,14 @@ const STABLE_SAMPLE_COUNT = 5;
 const CONVERGENCE_TIMEOUT_MS = 90_000;
 
 /** Returns a tutor whose audio reaches the node late, unlike its video and RTCP, and a student who only receives. */
-export async function joinWithDelayedAudio(fixture) {
+export async function joinWithDelayedAudio(fixture, studentOptions) {
   const relay = await fixture.startRelay();
   relay.getUplinkDelayMs = (packet) =>
     packet[0] >> 6 === 2 && OPUS_PAYLOAD_TYPES.includes(packet[1] & 0x7f) ? AUDIO_DELAY_MS : 0;
-  const [tutor, student] = [await fixture.joinRoom("tutor", { relay }), await fixture.joinRoom("student", { kinds: [] })];
+  const [tutor, student] = [
+    await fixture.joinRoom("tutor", { relay }),
+    await fixture.joinRoom("student", { kinds: [], ...studentOptions }),
+  ];
   await student.waitForPlayback(2);
   return [tutor, student];
 }

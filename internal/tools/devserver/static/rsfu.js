@@ -3327,7 +3327,7 @@ function resolveJoinOptions(options) {
     autoSubscribe = true,
     standby = true,
     hedgedAudio = false,
-    movingTransport = false,
+    movingTransport = true,
     iceTransportPolicy = "all",
     timeoutMs = DEFAULT_JOIN_TIMEOUT_MS
   } = options;
