@@ -81,6 +81,8 @@ export interface Client {
   /** Set while the session is attached to the owner, through `ownerLink`. */
   primary?: Attachment;
   nextStandbyAt: number;
+  /** The node that the transport has left in a planned move. As the next standby, it is dialed once without a delay. */
+  leftUrl?: string;
   /** `Transport.stableAt` across all transports to an owner. */
   ownerStableAt?: number;
   /** The arrival of the last message in the state `connected`. */

@@ -3,7 +3,7 @@
 import type { Negotiation, TransportVersion, Welcome } from "../protocol.js";
 import { closeLink, findLink, findLinkByTransport, isOpen, sendOnLink } from "./link.js";
 import type { Client, Link, OpenLink, Transport } from "./model.js";
-import { getExpectedStandbyUrl } from "./standby.js";
+import { getExpectedStandbyUrl, isStandbyUrgent } from "./standby.js";
 
 /** No connection has this generation, so no node has a transport with this id. */
 const NO_TRANSPORT_ID = 0;
@@ -55,6 +55,7 @@ export function handleMove(client: Client, link: OpenLink, move: TransportVersio
     source.transport = { ...transport, id: NO_TRANSPORT_ID, isReady: false, hasPendingOffer: false, standbyKey: undefined };
     link.connection.continuation = undefined;
     client.activeLink = link;
+    if (isStandbyUrgent(client)) client.leftUrl = source.node.url;
   }
   Object.assign(transport, { offeredAt: client.uptime, disconnectedAt: undefined, standbyKey: undefined });
   sendOnLink(client, link, { moved: move });

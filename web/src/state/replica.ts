@@ -91,11 +91,12 @@ function hasTimedOut({ uptime }: Client, { receivedAt, replyDeadline = Infinity 
 export function dialStandbyIfDue(client: Client): void {
   const url = getExpectedStandbyUrl(client);
   if ((client.search && !keepsStandbyInSearch(client)) || !client.primary || url === undefined) return;
-  if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
+  if (client.leave?.cancelsJoin || (client.uptime < client.nextStandbyAt && url !== client.leftUrl)) return;
   if (client.search) closeAttempts(client, (held) => held.url === url && !held.isPassive && held.hasReplied);
   const isInProgress = (attempt: Attempt): boolean => attempt.url === url && !isSlowStandbyDial(client, attempt);
   if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some(isInProgress)) {
     startAttempt(client, url).isPassive = true;
+    client.leftUrl = undefined;
   }
 }
 

@@ -80,6 +80,18 @@ test("a move keeps the sending transport and the state, and closes the previous 
   assert.ok(effects.every(({ session }) => session?.type !== "stateChanged"));
 });
 
+test("after a planned move the previous owner is dialed as the standby without a delay, but only once", () => {
+  const [client] = createLinkedClient();
+  const listDialedUrls = (effects) => effects.flatMap(({ socket }) => socket?.url ?? []);
+  receiveMessage(client, STANDBY, { move: MOVE });
+  const welcome = { ...buildWelcome("ws://standby", OWNER), link: { url: "ws://owner" } };
+  assert.deepEqual(listDialedUrls(receiveMessage(client, STANDBY, { epoch: 11, welcome })), ["ws://owner"]);
+  assert.deepEqual(
+    listDialedUrls(stepClient(client, client.now + 10, [{ type: "closed", generation: client.lastGeneration }])),
+    [],
+  );
+});
+
 test("a move with another version discards both transports", () => {
   const [client] = createLinkedClient();
   const effects = receiveMessage(client, STANDBY, { move: { ...MOVE, version: 6 } });

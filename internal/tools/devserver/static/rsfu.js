@@ -1737,6 +1737,7 @@ function handleMove(client, link, move) {
     source.transport = { ...transport, id: NO_TRANSPORT_ID, isReady: false, hasPendingOffer: false, standbyKey: void 0 };
     link.connection.continuation = void 0;
     client.activeLink = link;
+    if (isStandbyUrgent(client)) client.leftUrl = source.node.url;
   }
   Object.assign(transport, { offeredAt: client.uptime, disconnectedAt: void 0, standbyKey: void 0 });
   sendOnLink(client, link, { moved: move });
@@ -2890,11 +2891,12 @@ function hasTimedOut({ uptime }, { receivedAt, replyDeadline = Infinity }) {
 function dialStandbyIfDue(client) {
   const url = getExpectedStandbyUrl(client);
   if (client.search && !keepsStandbyInSearch(client) || !client.primary || url === void 0) return;
-  if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt) return;
+  if (client.leave?.cancelsJoin || client.uptime < client.nextStandbyAt && url !== client.leftUrl) return;
   if (client.search) closeAttempts(client, (held) => held.url === url && !held.isPassive && held.hasReplied);
   const isInProgress = (attempt) => attempt.url === url && !isSlowStandbyDial(client, attempt);
   if (!hasCurrentConnection(client.links.get(url)) && !client.attempts.some(isInProgress)) {
     startAttempt(client, url).isPassive = true;
+    client.leftUrl = void 0;
   }
 }
 function isSlowStandbyDial({ uptime }, { isPassive = false, hasSentHello, receivedAt }) {
