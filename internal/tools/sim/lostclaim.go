@@ -27,8 +27,10 @@ func (sim *simulation) scheduleLostClaimReply(time.Duration) time.Duration {
 		sim.store.losesClaimReply = func(claim store.Claim) bool {
 			if claim.Room == name && sim.counts["claim reply lost"] == 0 {
 				sim.counts["claim reply lost"]++
-				// A mute or an unsubscribe may have committed before the claim.
-				flows = slices.DeleteFunc(flows, func(key flow) bool { return sim.oracle.getRoom(name).trackChangedAt[key.trackID] >= outageStart })
+				// A mute or an unsubscribe may have committed before the claim, and have reached the forwarding table after flows was listed.
+				flows = slices.DeleteFunc(flows, func(key flow) bool {
+					return sim.oracle.getRoom(name).trackChangedAt[key.trackID] >= outageStart-4*clusterLatency
+				})
 				// The watch delivers the claim to some of the nodes.
 				sim.schedule(sim.drawDuration(0, clusterLatency), func() { sim.applyFault(&sim.store.outages, lostClaimOutageDuration) })
 				sim.schedule(outageRestoreTimeout+time.Second, func() { sim.requireFlows(flows) })
