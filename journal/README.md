@@ -311,6 +311,7 @@ These are sorted by file name. [Known issues](../docs/known-issues.md) lists wha
 - [A planned move took an earlier pause for late frames](bugs/pause-taken-for-late-frames.md)
 - [VP8 picture ids jumped across a pause](bugs/picture-id-jump.md)
 - [A pinned room started on another node](bugs/pinned-room-on-another-node.md)
+- [A publisher of video stayed on an isolated owner, and could expire](bugs/rtcp-of-an-isolated-owner.md)
 - [A participant without a media path was listed as `connected`](bugs/presence-without-media.md)
 - [A client of the previous release lacked a subscribed track](bugs/previous-sdk-lacks-track.md)
 - [An immediate return over a slower path lost frames](bugs/quick-return-loses-a-frame.md)

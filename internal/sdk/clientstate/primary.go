@@ -106,8 +106,8 @@ func (c *Client) applyEvents(events []protocol.Event) {
 func (c *Client) handleHeartbeat(heartbeat protocol.Heartbeat) {
 	// A node of the previous release is degraded whenever its store is late, which says nothing about the other nodes.
 	// The first such heartbeat only makes a driver report the age of the media.
-	// A node that names a recovery node is degraded only while it forwards nothing, although its RTCP still arrives.
-	hasMedia := c.uptime < c.mediaDeadline+mediaSilenceTimeout && c.welcome.RecoveryURL == ""
+	// A node that also sends CannotCommit is degraded only while it forwards nothing, although its RTCP still arrives.
+	hasMedia := c.uptime < c.mediaDeadline+mediaSilenceTimeout && !heartbeat.CannotCommit
 	c.primary.isIsolated = c.primary.isDegraded && heartbeat.Degraded && heartbeat.SearchURL == "" && (c.primary.isIsolated || !hasMedia)
 	c.primary.isDegraded, c.primary.searchURL = heartbeat.Degraded, heartbeat.SearchURL
 	if len(heartbeat.FallbackURLs) > 0 {

@@ -121,8 +121,8 @@ function handleHeartbeat(client: AttachedClient, heartbeat: Heartbeat): void {
   const { primary } = client;
   // A node of the previous release is degraded whenever its store is late, which says nothing about the other nodes.
   // The first such heartbeat only makes a driver report the age of the media.
-  // A node that names a recovery node is degraded only while it forwards nothing, although its RTCP still arrives.
-  const hasMedia = client.uptime < client.mediaDeadline + MEDIA_SILENCE_TIMEOUT_MS && !client.welcome.recovery_url;
+  // A node that also sends `cannot_commit` is degraded only while it forwards nothing, although its RTCP still arrives.
+  const hasMedia = client.uptime < client.mediaDeadline + MEDIA_SILENCE_TIMEOUT_MS && !heartbeat.cannot_commit;
   primary.isIsolated =
     primary.isDegraded && heartbeat.degraded && !heartbeat.search_url && (primary.isIsolated === true || !hasMedia);
   primary.isDegraded = heartbeat.degraded;

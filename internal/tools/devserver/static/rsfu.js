@@ -2147,7 +2147,7 @@ function handleOutcome(client, outcome) {
 function handleHeartbeat(client, heartbeat) {
   recordCapabilities(client, heartbeat.capabilities);
   const { primary } = client;
-  const hasMedia2 = client.uptime < client.mediaDeadline + MEDIA_SILENCE_TIMEOUT_MS && !client.welcome.recovery_url;
+  const hasMedia2 = client.uptime < client.mediaDeadline + MEDIA_SILENCE_TIMEOUT_MS && !heartbeat.cannot_commit;
   primary.isIsolated = primary.isDegraded && heartbeat.degraded && !heartbeat.search_url && (primary.isIsolated === true || !hasMedia2);
   primary.isDegraded = heartbeat.degraded;
   primary.searchUrl = heartbeat.search_url;
