@@ -75,6 +75,9 @@ func (b *builder) deliverWebhooks(editWebhooks func([]history.Webhook) []history
 		before := state.copyParticipant(event.Identity)
 		_ = state.applyEvent(&event)
 		summaries := listWebhooks(before, state.copyParticipant(event.Identity), event.Type)
+		if event.Sequence == 1 {
+			summaries = slices.Insert(summaries, 0, summarizeWebhook("room.started", "", ""))
+		}
 		if event.Type == protocol.EventGroups {
 			summaries = []string{summarizeWebhook("groups.changed", before.SessionID, "")}
 		}
@@ -215,6 +218,17 @@ func TestModeratedLessonHasNoViolation(t *testing.T) {
 	b.join(history.ClientInfo{Identity: "bob"})
 	b.deliverWebhooks(nil)
 	assert.Empty(t, b.finishRun().Violations)
+}
+
+// A link that is promoted before its first ping replays the room's first event.
+func TestFirstJoinHasTheWebhookOfTheRoom(t *testing.T) {
+	joined := protocol.Participant{Identity: "alice", SessionID: "first"}
+	for violationCount, summaries := range [][]string{{"participant.joined first ", "room.started  "}, {"participant.joined first "}} {
+		r := &room{run: &history.Run{Settings: withWebhooks}}
+		p := &replay{room: r, findings: &findings{room: r}, exact: true, state: newRoster([]protocol.Participant{joined}), webhookSummaries: map[uint64][]string{1: summaries}}
+		p.checkEventWebhooks(&logEntry{Event: &protocol.Event{Sequence: 1, Type: protocol.EventJoined, Identity: "alice"}, seen: &history.Record{}}, protocol.Participant{})
+		assert.Len(t, p.findings.result.Violations, violationCount, "webhooks %q", summaries)
+	}
 }
 
 func TestListWebhooks(t *testing.T) {

@@ -55,7 +55,12 @@ func (k *logChecker) checkWebhookOrder() (summaries map[uint64][]string) {
 
 // checkEventWebhooks takes the participant of entry before it, and needs the state after it.
 func (p *replay) checkEventWebhooks(entry *logEntry, before protocol.Participant) {
-	p.compareWebhooks(entry, listWebhooks(before, p.state.copyParticipant(entry.Identity), entry.Type))
+	expected := listWebhooks(before, p.state.copyParticipant(entry.Identity), entry.Type)
+	if entry.Sequence == 1 && entry.Type == protocol.EventJoined {
+		expected = append(expected, summarizeWebhook("room.started", "", ""))
+		slices.Sort(expected)
+	}
+	p.compareWebhooks(entry, expected)
 }
 
 func (p *replay) compareWebhooks(entry *logEntry, expected []string) {
