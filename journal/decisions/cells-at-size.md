@@ -80,6 +80,7 @@ The rehearsal gave 3 cores per 750 people. With spare time for the faults, that 
 2. I shortened the run from 200 to 105 s, dropped the region's loss, and started 156 machines with 1,212 cores. That took 118 s instead of the expected 75.
 3. **My mistake:** I handed the start time to the hosts in a file, as in the rehearsal, where copying it took 9 s. On 156 machines it took 31 s, and every host refused a start that was only 54 s ahead.
 4. The remaining budget then carried 492 cores for one run. I gave back the other machines, and ran one cell at its full size beside a small one.
+5. A third attempt with the 156 machines could not be started either, and cost 46 core-hours. What remained of the project's budget was too little for a fourth.
 
 Pass the start time on the command line, after all files are in place.
 
