@@ -34,6 +34,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Hedged audio](decisions/hedged-audio.md)
 - [Index grants](decisions/index-grants.md)
 - [The moving transport, end to end](decisions/moving-transport.md)
+- [How much of an outage to resend, and how fast](decisions/outage-resend.md)
 - [One winner per grant, also after a restore of the store](decisions/two-winners.md)
 - [Shadow checkpoints](decisions/shadow-checkpoints.md). **Superseded** by [a stream's state](decisions/stream-state.md)
 - [Copying the uplink to the standby, or a keyframe](decisions/uplink-copies.md)
