@@ -82,3 +82,20 @@ The cost is therefore the wakeup, not the datagrams. The receiving socket is rea
 - The watchdog and the `stalling` flag have unit tests, but `slow-node-350-50` and `zone-power-loss` have not been run with them.
 - A room whose step never ends silences each node that takes it, until fewer than three are heard.
 - A stalling node loses its rooms by suspicion only. It starts no planned moves.
+
+## A shorter timeout on quiet hosts
+
+A pause takes the timeout plus three trips and a frame interval, so the timeout is the only term that a node can shorten. It was 260 ms because [busy hosts stop their nodes](noisy-hosts.md) for over 100 ms.
+[Hedged audio](hedged-audio.md) has since made a wrong guess cheaper: it loses no audio of a Go client, but still costs a keyframe per camera.
+
+| Option | Verdict |
+| --- | --- |
+| 120 ms for every room | On 12 shared machines, the [moving transport's](moving-transport.md#a-shorter-silence) runs with that rule had 10 and 17 evacuations from nodes without a fault, against none without it |
+| A timeout per owner, from its own recent silences | Each of 60 hosts could still cause one wrong guess |
+| **120 ms while neither the standby nor any partner has had a silence of 80 to 260 ms for 10 minutes** | Hosts that stall show it in shorter silences too, and keep 260 ms. A wrong guess is itself such a silence, so a standby makes at most one in 10 minutes |
+| 80 ms | It would gain 40 ms more, and still miss the target of 380 ms. Not tried |
+
+The overload model passes with it, including its noisy hosts. On a saturated machine, 27 fault scenarios had no early move at all, so there the rule gains nothing either. It has not run on many real hosts.
+On an idle machine, all 1,260 rooms of ten pauses of the field load moved early, and no other room did. The restore's p50 and p99 fell to 263 and 473 ms, against 399 and 613 in a run of 0.3.0 between them.
+
+An owner that is cut off from its clients still answers, so it is no stalled one. Its rooms now move after 200 ms instead of 250 on any host.

@@ -65,14 +65,16 @@ Pushing was the first guess, and doubled the burst for no gain. A lost advance p
 
 ## A shorter silence
 
-A wrong suspicion now costs no keyframe and no packet, but still a claim and a new second transport per client. So a silence of 120 ms only counts within the move budget, and only for a room that can move now and has no client without a second link.
+A wrong suspicion now costs no keyframe and no packet, but still a claim and a new second transport per client. So a silence of 120 ms only counts within the move budget, and only for a room that can move or is negotiating, and has no client without a second link. [Quiet hosts](failure-detection.md#a-shorter-timeout-on-quiet-hosts) give it to other rooms too.
 It does not count while another partner is late or any node is stalling. A lost zone therefore still takes 260 ms.
 
 ## The gate
 
 The flag was to become the default once every fault is no worse than on two links. **It failed that, and stays off.** [The figures](../../docs/performance.md#the-moving-transport) show what it gains and loses on the field load.
 
-The other runs of the gate, each as two links against the moving transport:
+### The first attempt
+
+Each row has two links against the moving transport.
 
 | Run | Two links | Moving transport |
 | --- | --- | --- |
@@ -88,12 +90,45 @@ The other runs of the gate, each as two links against the moving transport:
 
 The hosts of the last run withheld over 15% of the CPU time from six nodes, against two in the run on two links, which had violations too.
 
-| What stands in the way | Cause | State |
+### The second attempt
+
+[The resend was repaired and paced](outage-resend.md), a lost zone's rooms now use their second links, and a negotiating room no longer waits 260 ms. Most single faults then passed, also on real links. **A lost zone still fails, and so do very poor links, so the flag stays off.**
+
+These cases ran at 96d50b5, alternately, on 5 cores of a saturated machine. Each cell pools its runs, and has the restore's p50 and p99 in ms. A Go client has no TURN and no page, so the gate's cases for those are [the browser's](browser-ice.md#the-gate).
+
+| Case, runs | Two links | Moving transport |
 | --- | --- | --- |
-| A node without spare capacity gets worse, and stays so | The resend of all rooms arrives at once, and its losses cause more of it. One standby took 39 rooms while it was already reducing its cameras | Such a standby now uses the second links, and an overloaded one [resends no video](stream-state.md). Not measured on real links yet |
-| The restore's p99 on lossy links has doubled since 85e68fa | The rules for scarce capacity seem to end the duplicates on the field load too: their count fell by a third. With 98 clients, sending twice unless the node is overloaded gave 520 ms instead of 1,015 | Open. `maySendTwice` now ignores rationing, but d28a6f7 was no faster on the field load. Its other condition, reduced cameras, is the next suspect |
-| Just after a planned move, a room has no second links | On two links the previous owner keeps its transports, and is the standby at once. A moved transport leaves it none, and clients wait 400 to 1,200 ms before they dial. The zone's fault follows the rebalancing of 20 to 30 rooms within a second | The Go SDK now dials the previous owner without that delay, which leaves the handshakes. The browser SDK still waits |
-| The audio gap's p99 grows by 25 to 75 ms on the field load | Probably the resend's burst. The generator's longest lag also grows, to over 100 ms, so the nodes' share is unknown | Open. The resend is not paced behind audio |
-| A crash is restored about 50 ms later | The outage's video has to arrive before the next frame, where a keyframe replaces it | Inherent, unless the subscriber skips to a keyframe |
-| A pause's p99 did not improve even at 85e68fa | A room with a negotiating client waits 260 ms and uses its second links. That affected 5% of the cameras | Open |
-| Rooms with one incapable client gain nothing, but pay for the mirror and for a reclaim at each lost standby | The owner mirrors each transport that can move | Open |
+| A crash over TCP, 3 | 195; 218 | 163; 181 |
+| Half of a room switches networks during the takeover, 3 | 350; 485 | 313; 464 |
+| A quarter of a room is offline during it, and resumes: the others, 3 | 193; 212 | 169; 185 |
+| Simulcast in a class of 16 on 6 Mbit/s, 3. A class of 40 needs more cores | 421; 621 | 328; 387 |
+| `tight-links-crash`, 3 | 364; 565 | 258; 457 |
+| The same with a pause, jitter and loss, 3 | 491; 721 | 434; 759 |
+| `hd-limited-crash` at half its size, 2 | 394; 724 | 202; 313 |
+| `second-fault`, 1: the second crash; the second pause, p99 | 526; 992 | 535; 892 |
+| `phone-crash` at two fifths of its size, 2: 150 ms with 10% loss | 331; 772 | 421; 497 |
+| The same: 250 ms with 5% loss | 494; 502 | **598; 2,079** |
+| The same: 400 ms with 10% loss | 777; 1,250 | **1,228; 3,061** |
+
+| [12 machines with packet-limited links](peak-runs.md#short-runs-on-12-nodes-the-moving-transports-gate), before the pacing | Two links, one run | Moving transport, two runs |
+| --- | --- | --- |
+| Restore p99 after a crash; a pause | 804; 866 ms | 614, 427; 735, 705 ms |
+| A lost zone: restore p99; audio gap p99 | 1.9 s; 230 ms | **2.3, 8.3 s; 502, 538 ms** |
+| Reclaims; resumes | 0; 9,031 | **514, 520; 13,918, 14,035** |
+| Rooms that returned within 7 s of the paused node's return | 97 | 37, 25 |
+| Video pauses; violations | 2,550; 0 | **21,168, 19,328; 1,186, 2,393** |
+
+The zone's own rooms took the same path in both settings, so the difference arose elsewhere. With the flag, fewer rooms had returned from the previous fault, so the fullest survivor had 1,343 and 1,399 people instead of 1,237. The hosts were also a little noisier.
+We could not separate these causes, because no further run on real links was possible.
+
+With the flag as the default, the Go tests with real processes passed once, except for two that assume a keyframe or one rollover counter. No fault scenario had a needless activation, in 40 runs on a saturated machine.
+
+| What stands in the way | Cause | Next step |
+| --- | --- | --- |
+| Each lost standby costs its owner a claim, and each of its clients a resume. A zone does that to a third of the healthy rooms | The remainder of a grant [needs the claim and the client's vote](two-winners.md), and every claim starts an epoch | A conditional write within the epoch that fences only the standby. It needs its own proof |
+| On a long path with heavy loss, a keyframe is faster | A continued video needs every packet of the outage, and a keyframe has parity | Parity for the outage, or a keyframe after the first failed repair |
+| Rooms return more slowly | Not traced. A planned move waits for confirmations, and a reclaim is a recent move of its room | Trace it in the overload model, which has no moving transports yet |
+| A planned move costs two handshakes per client instead of one, and leaves the room without second links until then | The previous owner has no transport left | Continue the second transport there |
+| The mirror takes 10% more CPU time, also on nodes that are then too full to use it | It does not know their load | Stop it on a node that has been short of capacity for long |
+| A room with a negotiating client uses its second links. That costs 4 to 5% of the field load's cameras a keyframe | The standby has only stable negotiations | Mirror the outstanding offer. Its new SSRCs belong to the owner, so its tracks would start two round trips later than on two links. Not built |
+| Rooms with one incapable client gain nothing, but pay for the mirror and for a reclaim at each lost standby | The owner mirrors each transport that can move | Mirror only rooms that can move |

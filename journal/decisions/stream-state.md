@@ -79,7 +79,7 @@ The first audit checks every nonce, one content per sequence number, one sequenc
 
 The final code passed 6,000 runs of 2,000 schedules, which do not check the timestamps at a restart. With that check, 2 of 2,000 had a timestamp that went back at a keyframe, by 60 and 230 ms. The old owner had probably changed the stream's offset after its last message.
 It can also go back if a stream's first packet followed the last checkpoint, and the standby starts it on another layer.
-One further run of those 2,000 ended with an error whose text we did not keep, and which never recurred. A datagram from another process would cause one, so the clients now ignore those.
+One further run of those 2,000 ended with an error whose text we did not keep, and which never recurred. A datagram from another process would cause one, so the clients now ignore those. 1,500 later schedules had no error.
 
 ## Cost
 
@@ -102,9 +102,9 @@ Its output doubled within 600 ms, and its subscribers then reported 54% loss. Th
 
 | While the node | It |
 | --- | --- |
-| Reduces its cameras, or is overloaded | Sends neither the outage nor the advance packets twice |
+| Is overloaded | Sends neither the outage nor the advance packets twice |
 | Sheds media, or loses packets on its own link | Resends no video. Each camera sends a keyframe, as on two links |
-| Does any of these, or rations its repairs | Postpones a reclaim until a stream has fewer than 6,000 numbers left. The room uses its second links meanwhile |
+| Does any of these, reduces its cameras or rations its repairs | Postpones a reclaim until a stream has fewer than 6,000 numbers left. The room uses its second links meanwhile |
 
 On one shared machine, we paused one of three nodes with 36 participants each, while `limit_node_link` held the other two to 58 Mbit/s, which is less than they then needed. The rules were not measured one by one.
 
@@ -114,7 +114,7 @@ On one shared machine, we paused one of three nodes with 36 participants each, w
 | Moving, without these rules | 18.1 s each time | 2.8 to 3.4 | 127 to 137 ms |
 | Moving, with them | 4.2, 4.3 and 5.6 s | 0.6 to 1.1 | 134 to 141 ms |
 
-At first, rationed repairs also ended the duplicates. Lossy clients alone cause rationing, and their restore's p99 doubled. On the field load [it still does](moving-transport.md#the-gate).
+At first, rationed repairs and reduced cameras also ended the duplicates, which [doubled the restore's p99](outage-resend.md#the-regression).
 
 ## What remains
 

@@ -13,7 +13,7 @@ import (
 // Moving holds the settings of the moving transport. Its tags define their flags.
 type Moving struct {
 	// MovingTransport lets a standby continue its owner's transports, so that a takeover costs no keyframe and loses no
-	// media. It is off because it lengthens the audio gap, and made a lost zone worse (journal/decisions/moving-transport.md).
+	// media. It is off because each lost standby costs a claim, and a lost zone was worse (journal/decisions/moving-transport.md).
 	// Turn it on, on all nodes, where they have much spare capacity and keyframes are expensive.
 	MovingTransport bool `help:"Experimental: let a room's standby continue the clients' transports at a takeover, without a keyframe. The standby gets their SRTP keys."`
 }
