@@ -31,7 +31,9 @@ const (
 	// settleDuration precedes the quiet period. It is the promised time to settle a negotiation.
 	settleDuration = 5 * time.Second
 	pollInterval   = 50 * time.Millisecond
-	minRoomSize    = 3
+	// maxDurationFactor bounds the extension of -duration by a slow upgrade.
+	maxDurationFactor = 2
+	minRoomSize       = 3
 )
 
 // run is one cluster with its workload.
@@ -155,8 +157,13 @@ func (r *run) recordHistory() {
 	require.True(r.t, callTimer.Stop(), "the first joins took longer than %v", recoveryTimeout)
 
 	r.recorder.MarkPhase(history.MeasureStart)
-	active, cancel := context.WithTimeout(calls, *duration)
+	active, cancel := context.WithTimeout(calls, *duration*maxDurationFactor)
 	defer cancel()
+	// The last quarter of the duration follows the finalization of an upgrade.
+	time.AfterFunc(*duration*3/4, func() {
+		r.waitForFinalization(active)
+		time.AfterFunc(*duration/4, cancel)
+	})
 	var workload sync.WaitGroup
 	workload.Go(func() { r.visitRooms(func(room *room) { room.runWorkload(active, calls) }) })
 	workload.Go(func() { r.ledger.changeBans(active, calls) })
