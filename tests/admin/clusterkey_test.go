@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/auth"
+	"github.com/wovenleaf/rsfu/internal/tools/localcluster"
 	"github.com/wovenleaf/rsfu/internal/tools/localcluster/clustertest"
 )
 
@@ -37,9 +38,13 @@ func TestModerationAndWebhooksWorkWhileTheClusterKeyIsReplaced(t *testing.T) {
 func TestNodeWithAnotherKeyDoesNotStart(t *testing.T) {
 	c, keyPath := startCluster(t), filepath.Join(t.TempDir(), "other.key")
 	require.NoError(t, auth.WriteKeyFile(keyPath, auth.GenerateKey()))
+	// The system's choice of a TCP port may be in use for UDP.
+	peerAddress, releaseAddress, err := localcluster.ReserveAddress()
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, releaseAddress()) })
 	output, err := exec.CommandContext(newContext(t), clustertest.BuildBinary(t), "server",
 		"--name=added", "--key-file="+keyPath, "--store="+strings.Join(c.StoreEndpoints(), ","), "--media-port=0",
-		"--listen=127.0.0.1:0", "--advertise-url=ws://127.0.0.1:1", "--peer-listen=127.0.0.1:0", "--advertise-peer-url=http://127.0.0.1:1").CombinedOutput()
+		"--listen=127.0.0.1:0", "--advertise-url=ws://127.0.0.1:1", "--peer-listen="+peerAddress, "--advertise-peer-url=http://127.0.0.1:1").CombinedOutput()
 	require.Contains(t, string(output), "key-file has another key than the running nodes")
 	require.EqualError(t, err, "exit status 2")
 	require.NotContains(t, c.runCommand("node", "list"), "added")
