@@ -46,7 +46,9 @@ function renderParticipant(participant: RemoteParticipant): void {
   const state = { profile: participant, isHidden: !participant.receivable };
   tiles.get(participant)?.renderState({ ...state, badge: chooseBadge(participant, tracks), showsVideo });
   for (const track of tracks)
-    tiles.get(track)?.renderState({ ...state, note: "screen", badge: "", showsVideo: isPlaying(track) });
+    tiles
+      .get(track)
+      ?.renderState({ ...state, note: "screen", badge: track.paused ? "video paused" : "", showsVideo: isPlaying(track) });
 }
 
 function chooseBadge(participant: RemoteParticipant, tracks: RemoteTrack[]): string {

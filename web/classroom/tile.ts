@@ -71,5 +71,7 @@ export class Tile {
 
 function layOutGrid(): void {
   const grid = getElement("grid");
-  grid.style.setProperty("--column-count", String(Math.ceil(Math.sqrt(grid.querySelectorAll(".tile:not([hidden])").length))));
+  const sideLength = Math.sqrt(grid.querySelectorAll(".tile:not([hidden])").length);
+  grid.style.setProperty("--column-count", String(Math.ceil(sideLength)));
+  grid.style.setProperty("--narrow-column-count", String(Math.floor(sideLength)));
 }

@@ -319,7 +319,9 @@ var Tile = class {
 };
 function layOutGrid() {
   const grid = getElement("grid");
-  grid.style.setProperty("--column-count", String(Math.ceil(Math.sqrt(grid.querySelectorAll(".tile:not([hidden])").length))));
+  const sideLength = Math.sqrt(grid.querySelectorAll(".tile:not([hidden])").length);
+  grid.style.setProperty("--column-count", String(Math.ceil(sideLength)));
+  grid.style.setProperty("--narrow-column-count", String(Math.floor(sideLength)));
 }
 
 // classroom/controls.ts
@@ -498,7 +500,7 @@ function renderParticipant(participant) {
   const state = { profile: participant, isHidden: !participant.receivable };
   tiles.get(participant)?.renderState({ ...state, badge: chooseBadge(participant, tracks), showsVideo });
   for (const track of tracks)
-    tiles.get(track)?.renderState({ ...state, note: "screen", badge: "", showsVideo: isPlaying(track) });
+    tiles.get(track)?.renderState({ ...state, note: "screen", badge: track.paused ? "video paused" : "", showsVideo: isPlaying(track) });
 }
 function chooseBadge(participant, tracks) {
   if (participant.presence === "reconnecting") return "reconnecting";
