@@ -105,7 +105,8 @@ func (c *client) appendPathChanges(inputs []clientstate.Input) []clientstate.Inp
 		running, entry := c.findServerEnd(path)
 		if entry != nil {
 			c.reportActivity(path)
-			if path.TransportID == c.selection.SendID && len(path.Receiving) > 0 && c.index%3 == 0 && running.mayForward() {
+			// Half of these clients get RTCP for their own tracks, which needs no permit.
+			if path.TransportID == c.selection.SendID && c.index%3 == 0 && (len(path.Receiving) > 0 && running.mayForward() || len(path.Sending) > 0 && c.index%2 == 1) {
 				inputs = append(inputs, clientstate.MediaReceived{})
 			}
 		}
