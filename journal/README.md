@@ -22,6 +22,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [Reports of waiting sessions go only to their owner](decisions/reports.md)
 - [A relay instead of relocation](decisions/relay.md)
 - [The pace of links to new standbys](decisions/standby-link-pace.md)
+- [Where the time goes in a store's stall, a second fault and a relay](decisions/staying-up-measurements.md)
 - [What a standby holds, and how a handover ends](decisions/standby-and-handover.md). **Superseded** by [replicas](decisions/replicas.md)
 - [Media is presence](decisions/media-presence.md)
 

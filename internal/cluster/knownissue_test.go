@@ -63,3 +63,15 @@ func TestKnownIssueFrequentCommandsStarveFourDistantSenders(t *testing.T) {
 		}
 	}
 }
+
+// No client can link to that standby, so its takeover of the room interrupts all of them.
+func TestKnownIssueUnreachableOwnerBecomesTheStandby(t *testing.T) {
+	for _, unreachable := range []store.Node{peerA, peerB} {
+		f := newFixture(t, peerA, peerB)
+		id := f.becomeStandby(roomName, unreachable)
+		f.advanceTime(2 * time.Second)
+		f.sendReport(id, replica.Report{Waiting: []room.SecretHash{room.HashSecret(secret)}, IsOwnerSilent: true, SilentCount: 2})
+		f.advanceTime(300 * time.Millisecond)
+		require.Equal(t, unreachable.URL, f.getStandbyURL(f.requireClaim(store.ClaimUnreachable).Room))
+	}
+}

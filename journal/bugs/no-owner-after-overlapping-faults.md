@@ -40,7 +40,7 @@ The dead region's leases also made the lateness look common, which defers a clai
 | The retiring replica | 14 | 5.1; 7.4 s | 3.8; 4.9 s |
 | The repeated `hello` | 14 | 5.1; 7.3 s | 3.9; 4.9 s |
 
-The last two rows gain little over these seeds, and 2 to 3 s in the single seeds that showed them. With every change, 19 of 1,200 other seeds exceeded 5 s, and the longest took 6.3 s.
+The last two rows gain little over these seeds, and 2 to 3 s in the single seeds that showed them. With every change, 19 of 1,200 other seeds exceeded 5 s, and the longest took 6.3 s. Over 5,000 more, the p50 was 0.6 s, the p90 3.1 s, the p99 5.3 s and the maximum 21.3 s.
 
 **A wrong first fix** granted another tunnel after 200 ms to any client whose last message was tunneled. It would have moved a client without CPU time from relay to relay, so only the first message counts.
 
