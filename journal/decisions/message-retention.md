@@ -31,6 +31,9 @@ About 40 MB of that are the logs of the rooms that emptied in the last 3 minutes
 That run was meant to last 90 minutes, and failed after 22. A browser test took its two cores for a minute. The benchmark kept starting lessons, and with hundreds of them joining at once, the generator and the cluster never caught up on those cores.
 It now runs at most 16 at a time, and counts the rest as skipped.
 
+Its cluster kept running, and got the same load again an hour after its start, while the first lessons expired by the default rules. From minute 4 to 14 of that, it had 7,038 to 7,164 segments and 88.6 to 93.4 MB in use.
+The benchmark's tokens last an hour, so those rooms' whole logs expired with their messages. Only the next run shows segments that are deleted before their log.
+
 A second build had an `EmptyRoomRetention` of 4 minutes and a `segmentExpiryMargin` of 1. No lesson failed or was skipped.
 
 | Minute | Lessons | Segments | Database in use; file, MB |
