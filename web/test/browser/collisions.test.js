@@ -116,12 +116,15 @@ test(`${NODE_RESTART_COUNT} ICE restarts of the node that cross an offer of the 
     const ufrag = sender === "node" && offer?.sdp.match(/a=ice-ufrag:(\S+)/)[1];
     if (!ufrag || seenUfrags.has(ufrag)) return;
     seenUfrags.add(ufrag);
-    if (provokeBrowserOffer) await Promise.all([waitForMessage("offer"), provokeBrowserOffer()]);
+    // A stall can cause a further restart, which must not change the tracks again.
+    const provokeOffer = provokeBrowserOffer;
+    provokeBrowserOffer = undefined;
+    if (provokeOffer) await Promise.all([waitForMessage("offer"), provokeOffer()]);
   };
   const [tutor, student] = await fixture.joinPair({ relay, movingTransport: true, standby: false });
-  // The outcome of the change is queued behind the held offer.
-  provokeBrowserOffer = () => student.page.evaluate(() => void application.toggleScreen());
   for (let count = 0; count < NODE_RESTART_COUNT; count++) {
+    // The outcome of the change is queued behind the held offer.
+    provokeBrowserOffer = () => student.page.evaluate(() => void application.toggleScreen());
     await Promise.all([waitForMessage("collided"), restartIce(student)]);
     await Promise.all([tutor.waitForPlayback(await countLocalTracks(student)), student.waitForPlayback(2)]);
   }
