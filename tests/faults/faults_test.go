@@ -34,7 +34,7 @@ type testCase struct {
 	// name selects testdata/<name>.yaml, or a built-in scenario if isBuiltIn is set.
 	name      string
 	isBuiltIn bool
-	// isExclusive runs the scenario beside no other, because its joins use all cores for seconds.
+	// isExclusive runs the scenario beside no other, because its joins use all cores for seconds, or because any stall fails it.
 	isExclusive bool
 	// assertions apply in addition to assertPromisesHeld and assertFaultsInjected.
 	assertions []assertion
@@ -47,7 +47,6 @@ var testCases = []testCase{
 	{name: "interrupted-moves", isBuiltIn: true, assertions: []assertion{assertTakeover, assertHandover, assertDurabilityChecked}},
 	{name: "stale-owner-with-quorum", assertions: []assertion{assertTakeover, assertMoveBeforePartitionEnds}},
 	{name: "session-expiry", assertions: []assertion{assertTakeover, assertSingleLeftEvent}},
-	{name: "store-outage", assertions: []assertion{assertNoInterruption}, extend: extendStoreOutage},
 	{name: "repeated-restarts", assertions: []assertion{assertTakeover, assertHandover, assertRestoreSamplesCoverFaults}, extend: repeatRestarts},
 	{name: "messages", assertions: []assertion{assertTakeover, assertDurabilityChecked, assertMessagesChecked}},
 	{name: "lost-region", assertions: []assertion{assertTakeover, assertRegionRestored}},
@@ -68,6 +67,7 @@ var testCases = []testCase{
 	{name: "killed-store-leader", assertions: []assertion{assertDurabilityChecked}},
 	{name: "owner-restart", assertions: []assertion{assertHandover, assertAllRestored(scenario.RestartNode)}},
 	{name: "stale-writes", assertions: []assertion{assertTakeover, assertStaleWritesRefused}},
+	{name: "store-outage", isExclusive: true, assertions: []assertion{assertNoInterruption}, extend: extendStoreOutage},
 	{name: "change-storm", isExclusive: true, assertions: []assertion{assertCollisionsSettled}},
 	{name: "large-room", isExclusive: true, assertions: []assertion{assertTakeover, assertAudioSelected, assertAllRestored(scenario.KillNode)}},
 }
