@@ -241,6 +241,11 @@ With default settings no room moved without a fault. The moving transport saves 
 **Long packets had broken the prediction of a takeover.** It waited for 30,000 hedged packets a second, and an owner that had asked for long packets caused only 13,000 to 21,000. The three survivors that I traced therefore reduced nothing
 until they lost packets, one of them 60%. A standby now counts the clients whose owner is late. That does not depend on the packets' size, and it also works for browsers that send no copies.
 
+## Run 9: the last code, on 42 nodes
+
+**Question.** Do run 8's three rules and the new prediction remove the evacuations, the paused video and the zone's slow percent, through all faults and with starved hosts? And does the move after 120 ms of silence stay inactive on such hosts?
+The remaining budget for machines allows 42 nodes, with the same 750 people each.
+
 ## What stands in the way
 
 **The links.** A survivor of the zone needs 220,000 to 260,000 packets a second with reduced cameras. In run 6, the best links carried 268,000, and a third of them dropped packets from about 210,000 on. The nodes' machines were idle for 40% meanwhile.
