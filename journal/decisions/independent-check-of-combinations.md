@@ -24,7 +24,7 @@ This one is [`tests/promises/check`](../../tests/promises/README.md), which anyo
 | Find | Evidence | State |
 | --- | --- | --- |
 | **A client that publishes video stayed on an isolated owner, and could lose its session.** That owner forwards nothing after 2 s, but its RTCP feedback counted as media, so a client without a standby link did not search | Check 3 in one run, with 5.1 s. A directed test then isolated the owner for 50 s: of 20 such clients, 9 had no media for 5 to 19 s, and one expired although it reached three healthy nodes. Clients with only audio left within 4 s | [Fixed](../bugs/rtcp-of-an-isolated-owner.md). All 15 then left within 3.7 s |
-| A participant left a group by itself, and a member of that group heard it 1.6 s after the acknowledgement | Check 8 in 2 of 10 small runs with `-groups`. Both had just been at a stale owner that kept its permit with a second isolated node, and the Go SDK kept its links there for 3 s, with copies of the audio | Known issue D13. The guarantees promise a confirmation only for the backend's assignments. CI had just got that run, and lost it again |
+| A participant left a group by itself, and a member of that group heard it 1.6 s after the acknowledgement | Check 8 in 2 of 10 small runs with `-groups`. Both had just been at a stale owner that kept its permit with a second isolated node, and the Go SDK kept its links there for 3 s, with copies of the audio | Fixed: the Go SDK closes those links with the acknowledgement. A browser sends copies only to its current standby. CI had just got that run, and lost it again |
 | On a moving transport, a late packet of the previous node passed its skipped numbers to a Go application | Check 8, seed 401: two consecutive frames were 8,174 numbers apart | Fixed, with `client/skip_test.go` |
 | A standby that had regained the store did not claim from a paused owner for 3.3 s | Check 3, seed 402: an owner after 5.5 s. The standby had not heard that owner's heartbeats before, so it could not suspect it | [Later fixes](../bugs/no-owner-after-overlapping-faults.md) address an activated standby without the store. This case was not repeated, and is part of O42 |
 

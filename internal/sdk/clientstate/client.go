@@ -106,7 +106,10 @@ type Client struct {
 	// speakers are the last ones that were reported.
 	speakers   []string
 	packetTime packetTimeReporter
-	degraded   degradedParticipants
+	// enteredGroupAt is the outcome of the last protocol.ActionEnterGroup, or nil. A replica that the client has left by then may not
+	// know of it, and would forward the copies of the audio to the previous group.
+	enteredGroupAt *time.Duration
+	degraded       degradedParticipants
 	// preferences is nil until the first SetPreferences.
 	preferences     *protocol.Preferences
 	simulcastTracks []simulcastTrack

@@ -160,7 +160,7 @@ func (c *Client) advanceLinks() {
 			c.closeLink(l)
 		case l == c.ownerLink || l == c.activeLink || c.isStandbyExpected() && l.node.URL == c.welcome.Link.URL:
 			l.usedAt = c.uptime
-		case l.connection == nil || c.uptime-l.usedAt >= unusedLinkTimeout:
+		case l.connection == nil || c.uptime-l.usedAt >= unusedLinkTimeout || c.enteredGroupAt != nil && l.usedAt <= *c.enteredGroupAt:
 			c.closeLink(l)
 		}
 		if l.connection != nil {

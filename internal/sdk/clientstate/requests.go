@@ -69,6 +69,9 @@ func (c *Client) handleOutcome(outcome protocol.Outcome) {
 			c.primary.resendAt = c.uptime + resendDelay
 		}
 	default:
+		if c.pending[index].Action == protocol.ActionEnterGroup {
+			c.enteredGroupAt = new(c.uptime)
+		}
 		c.emit(Completed{Outcome: outcome, Tag: c.pending[index].tag})
 		// Shifting the few earlier requests keeps a long queue linear.
 		copy(c.pending[1:], c.pending[:index])

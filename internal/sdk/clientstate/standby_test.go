@@ -126,3 +126,17 @@ func TestPlannedMoveKeepsThePreviousLinkForLatePackets(t *testing.T) {
 	require.Empty(t, f.listDialedURLs())
 	require.Empty(t, filterEffects[clientstate.StateChanged](f))
 }
+
+func TestEnteringAGroupClosesTheLinkToAPreviousOwner(t *testing.T) {
+	for action, expectedCount := range map[protocol.Action]int{protocol.ActionEnterGroup: 1, protocol.ActionMute: 0} {
+		f := newFixture(t)
+		generation := f.connectStandby()
+		f.receiveWelcome(generation, nextEpoch, protocol.Welcome{Node: buildNode(standbyURL), Capabilities: []string{protocol.CapabilityMessages}})
+		f.stepClient(clientstate.Submit{Request: protocol.Request{Action: action, Group: "red", TrackID: microphone.ID}})
+		f.advanceTime(100 * time.Millisecond)
+		require.Empty(t, filterEffects[clientstate.CloseTransport](f))
+		f.stepClient(buildReceived(generation, nextEpoch, protocol.ServerMessage{Outcome: &protocol.Outcome{RequestID: 1}}))
+		require.Len(t, filterEffects[clientstate.Completed](f), 1)
+		require.Len(t, filterEffects[clientstate.CloseTransport](f), expectedCount)
+	}
+}
