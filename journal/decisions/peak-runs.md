@@ -220,7 +220,7 @@ The trace showed that **the links' capacity is no longer the cause of most loss.
 A node sends less after a loss, so the left columns have the noisier moments, and the table understates the effect of the rate. These are stalls of the host or its tunnel, and a queue of 2,000 packets covers 15 ms of them.
 I had planned to keep the cameras reduced for longer, and dropped that for this table. The stalls misled the node in three ways:
 
-1. **Three of them in 10 s counted as a full link,** on 24 of the 60 nodes. That caused most of the 500 evacuations, and made overload seem common just when one starved node needed relief. It now takes 20 s.
+1. **Three of them in 10 s counted as a full link,** and 29 of the 60 nodes reported one. That caused most of the 500 evacuations, and made overload seem common just when one starved node needed relief. It now takes 20 s.
 2. **Such a node gave up half of its rooms,** because it compared its reduced output with the full demand. It then looked empty, and got more of the zone than its host could carry. A long packet now counts as three, so rooms leave only until the cameras fit.
 3. **It paused video while the loss was already ending.** It now waits while the loss falls by 30% per window.
 
@@ -246,10 +246,28 @@ until they lost packets, one of them 60%. A standby now counts the clients whose
 **Question.** Do run 8's three rules and the new prediction remove the evacuations, the paused video and the zone's slow percent, through all faults and with starved hosts? And does the move after 120 ms of silence stay inactive on such hosts?
 The remaining budget for machines allows 42 nodes, with the same 750 people each.
 
+One run of c34be835, 74 core-hours. 8 of the 42 nodes' machines were starved, three of them by 34 to 42%. The restore times are those of the 25,980 people on other machines, in seconds.
+
+| Phase | Limit | Measured | Why the last were last |
+| --- | --- | --- | --- |
+| One join: p50; p99; max | 0.2 to 1.0 | 0.69; 2.2; 6.5 | Not traced |
+| Crashes: p50; p99 | 0.15; 0.37 | 0.26; 0.47 and 0.39; 1.9 | Not traced |
+| Pauses | 0.38; 0.60 | 0.41 to 0.47; 0.61, 0.61 and 0.66 | The keyframe's round trip on the poor links, as in the limit |
+| A zone is lost: p50; p99; max | 0.38; 0.60 | 0.46; 7.4; 19 | Two survivors on starved hosts paused 7,545 videos, and all others 358 |
+
+The nodes' machines computed for 23% of the time, spent 27% in the kernel, were idle for 41% and lost 9%.
+
+- **The false full links are gone.** Six nodes reported one, against 29 of 60 in run 8. Five of them withheld over 15% at the time, and the sixth had its clients on a host that withheld 57%. Evacuations fell from 8.3 to 6.0 per node.
+- In the takeover's first three seconds, the median survivor's interface dropped 800 packets a second, and three of the 28 over 12,000.
+- **The move after 120 ms did not stay inactive.** A node's first stall moved 58 of its rooms, 50 s before the measured phase. That is the one wrong guess that the rule allows in ten minutes, and a quarter of the evacuations.
+- The zone's p99 is worse than in run 8, because these hosts were. The two runs are no comparison of the code.
+
+In runs 8 and 9 the restart counts 1.8 to 3.5 s at p50, which is the time until its room's turn in the drain. Media continued meanwhile, with an audio gap of 0.95 and 0.21 s at p99.
+
 ## What stands in the way
 
-**The links.** A survivor of the zone needs 220,000 to 260,000 packets a second with reduced cameras. In run 6, the best links carried 268,000, and a third of them dropped packets from about 210,000 on. The nodes' machines were idle for 40% meanwhile.
+**The hosts, and no longer the links' capacity.** A survivor of the zone sends no more packets than before it, and the nodes' machines are idle for 40% meanwhile.
 
-1. **Fewer packets.** Half are audio, which the workload sends without silence suppression, and which no reduction touches. Merged Opus frames would save a fifth of the link, [for browsers too](camera-reduction.md#options).
-2. **Standbys by the link's capacity.** A node learns it only by filling its link, so slow and fast hosts inherit the same share. A node could probe its link while it is idle, or its operator can set `--link-packet-rate`, which these runs did not.
-3. **Shedding still flaps** on a link whose loss comes from stalls: a probe passes in a quiet half second, and the keyframes of the returning video cause the next loss.
+1. **Starved standbys.** A node whose host withholds a third of its CPU time still has more than its rooms need, so it publishes spare capacity between two overloads, and inherits a full share. A rank by the withheld share would move its standby rooms beforehand. It was not built, because no budget was left to try it on such hosts.
+2. **Stalls of half a second,** about four a minute on every host. They lose the keyframes of a takeover that they meet, and a backlog of 200 ms pauses all of a node's video for 1.5 s. A longer interface queue would absorb the shorter ones, but it is the host's setting.
+3. **The keyframe itself.** With two links, a pause cannot be restored in under 0.60 s at p99 on these hosts. The moving transport needs none, but it makes a lost zone worse.
