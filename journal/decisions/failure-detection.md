@@ -95,7 +95,7 @@ A pause takes the timeout plus three trips and a frame interval, so the timeout 
 | **120 ms while neither the standby nor any partner has had a silence of 80 to 260 ms for 10 minutes** | Hosts that stall show it in shorter silences too, and keep 260 ms. A wrong guess is itself such a silence, so a standby makes at most one in 10 minutes |
 | 80 ms | It would gain 40 ms more, and still miss the target of 380 ms. Not tried |
 
-The overload model passes with it, including its noisy hosts. On a saturated machine, 27 fault scenarios had no early move at all, so there the rule gains nothing either. It has not run on many real hosts.
+The overload model passes with it, and so do its pause, lost zone and noisy hosts with 45,000 clients. On a saturated machine, 27 fault scenarios had no early move at all, so there the rule gains nothing either. It has not run on many real hosts.
 On an idle machine, all 1,260 rooms of ten pauses of the field load moved early, and no other room did. The restore's p50 and p99 fell to 263 and 473 ms, against 399 and 613 in a run of 0.3.0 between them.
 
 An owner that is cut off from its clients still answers, so it is no stalled one. Its rooms now move after 200 ms instead of 250 on any host.
