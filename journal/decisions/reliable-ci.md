@@ -70,6 +70,6 @@ One run of `owner-unreachable-by-clients` showed a fault of the product: a stall
 | `RAPID_SEED` is fixed | The property tests of ten packages drew new cases in every run. `.ci/fuzz` now does that |
 | The browser bundle is built before any Go code | It rewrote files that a concurrent build embeds |
 | Downloads are repeated | One failed request ended the run |
-| A job ends after 25 minutes, with its processes and goroutines listed | A browser job had no timeout |
+| A job ends after 35 minutes, with its processes and goroutines listed | A browser job had no timeout |
 | The output ends with the first errors of each failed log | The end of a log had only the servers' output |
 | `Process.Pause` waits until the process has stopped | SIGSTOP is asynchronous |
