@@ -94,11 +94,13 @@ These remain with the flag on:
 | --- | --- |
 | The frame gap after a pause can exceed 200 ms | 120 ms of detection, a round trip and up to a frame interval are 233 ms at 80 ms RTT, less what the jitter buffer holds. A busy host delays heartbeats by over 100 ms, and a move cannot be reversed, so the detection was not shortened |
 | Under loss, some cameras need a keyframe | A subscriber has lost a packet just before the fault, and a browser cannot resend what the owner has acknowledged. Only [a copy of the uplink](uplink-copies.md) prevents that, for 12% more of the nodes' CPU time, and their load is what keeps the flag off |
+| The outage's audio is sometimes not played: in 10 of 36 moves of a pair on a busy machine, and in none of 9 in the class of 40 on an idle one | In 2 of 20 further moves, no packet was missing, but Chromium discarded 10 and 11 more than the duplicates. Probably a current packet overtook the resent ones and was played. The standby could hold a stream's current audio until its outage has arrived, which was not tried |
 | The next standby can continue the transports only some seconds after a move | It needs [the vote](two-winners.md#a-browsers-vote) and a receiver report for each stream, and Chromium sends one for audio about every 5 s |
 
 ## Why a class froze for seconds on two links
 An earlier trial saw a class of 25 freeze for 3 to 8 s after a crash. On an idle machine the same class has a gap of 233 to 267 ms. With all 25 browsers and the nodes on two cores of a busy machine, a crash froze the tutor for 2.6 s and a classmate for 3.5 s,
 and there were gaps of 1.0 to 1.4 s without any fault. The cause is the lack of CPU time, to which a move adds 25 keyframes and new encoders and decoders. With the moving transport the same crash froze them for 2.2 and 1.4 s, in one run.
+[Three later runs](../../docs/performance.md#a-fault-in-a-lesson) with only the browser on two cores gave the same picture, also for a planned restart. Our attempt to pool 12 faults per case on the idle machine ran eight lessons at once, and so starved those browsers too.
 
 ## Not tested
 Safari, phones, a real change between Wi-Fi and a cellular network, and a client whose UDP reaches only the owner. Chromium should give up the standby's TCP pair in that case, although it still answers on it, so the standby would take the room for movable.
