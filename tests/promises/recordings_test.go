@@ -81,6 +81,7 @@ func (r *recordings) startProcess(index int) *exec.Cmd {
 	process := exec.CommandContext(r.run.t.Context(), "setpriv", arguments...)
 	process.Stderr = log
 	assert.NoError(r.run.t, process.Start())
+	time.Sleep(time.Second) // Until the process has installed its handler, SIGTERM ends it with an error.
 	return process
 }
 
