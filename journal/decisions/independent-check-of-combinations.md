@@ -43,9 +43,26 @@ These ran while the features were still changing, from 15c6ba23 on.
 | 403, 442, 507 | A rolling upgrade and a rollback; 442 from format 1 and under all faults | No violation. 442 finalized too late to test messages, so a run now lasts until a quarter of its duration has followed that |
 | 422, 508, 509 | Formats 1 and 2 from the disks alone, in both directions | No violation |
 | 426, 452 | A room of 249, on two links with a recorder, and on moving transports | No violation in 9.7 million packets |
-| 412, 413, 415, 432 | Two winners | No reused nonce |
+| 412, 413, 415, 432 | Earlier versions of [two winners](#two-winners) | No reused nonce |
 
 The 18 built-in scenarios for 2 or 3 cores, apart from `soak`, passed at dab745c6 with `run-scenarios`.
+
+### The last check
+
+At c34be835, `check 61` ran three clusters at once on the 2 cores, at first beside a full CI run. That was too much. `moving-lossy` passed, and the other three runs of the two designs failed checks 3 or 8, mostly in the same seconds, while packets were late.
+Their audits of the wire and the recordings found nothing. In `regions` and `cells`, the stores then kept losing their leaders, also one without a fault, and the check was stopped. Its own processes used 176% of the 200%.
+
+The runs were repeated at 31ce6269 with new seeds, on 28 shared cores, and with 75 s of faults in place of 120 or 180. The last three rows had 2 cores, 28 and 2.
+
+| Seeds | Run | Result |
+| --- | --- | --- |
+| 6201 to 6203, 6205, 6206 | `two-links`, `two-links-lossy`, `moving`, `regions`, `cells` | No violation |
+| 6208, 6209 | `format-1`, `format-2` | No violation |
+| 6207 | `upgrade`, with fewer kinds of fault | No violation. Its first run failed because the test sent SIGTERM to a recorder 20 ms after its start, which it no longer does |
+| 6210 | `large-room`, with 25 s of faults | No violation in 4.9 million packets |
+| 6212 | Two winners | No reused nonce. Three clients voted for the owner, and four for the standby |
+
+The whole script has not run on 32 quiet cores, so its 10 minutes are an estimate from its runs' durations.
 
 ### A restored cell
 
@@ -57,7 +74,7 @@ In four runs, no room was in two cells, every ban outside the lost store or in i
 
 The store is copied just after the owner has lost it, so the owner has seen nothing newer. The standby claims, and then loses the store, which is restored for the owner. Both thus win the same epoch, and no node can notice. Half of the clients stay with each.
 
-No nonce was reused, and no client voted twice. With a node that takes the remainder without a vote, the same run found 197 reused nonces. **Four earlier versions of the run passed with that defect:**
+No nonce was reused, and no client voted for both. With a node that takes the remainder without a vote, the same run found 197 reused nonces. **Four earlier versions of the run passed with that defect:**
 
 | Version | Why the defect did not show |
 | --- | --- |
