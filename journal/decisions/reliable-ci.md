@@ -17,15 +17,15 @@ A cgroup freezer stalled processes at random. SIGCONT would have ended the pause
 A probe with real-time priority on each of the four cores measured the machine's own stalls, and another timed `fdatasync`.
 
 ## Results
-The guess was wrong about the cause. In 80 minutes no core stalled for over 36 ms, and most tests passed the injected stalls. The failures that need no stall were a port collision and a data race, both in test code. Reading found a second port collision.
+The guess was wrong about the cause. In 90 minutes none of the four cores stalled for over 49 ms, and most tests passed the injected stalls. The failures that need no stall were a port collision and a data race, both in test code. Reading found a second port collision.
 
 | Failed jobs of all runs | No stalls | Tree | Single | Node |
 | --- | --- | --- | --- | --- |
 | Before the changes of the table below | 0 of 14 | 1 of 54 | 5 of 47 | 5 of 17 |
-| After them | 1 of 98 | 2 of 58 | 0 of 18 | 1 of 6 |
+| After them | 4 of 136 | 2 of 58 | 0 of 18 | 1 of 6 |
 
-The samples are small, and the two rows have different mixes of jobs. No job left a process behind. The one failure without stalls ran with `SCHED_IDLE` while a complete CI run started, and its clients fell 800 ms behind.
-At that moment 5 of 8 further runs failed too, of `tests/promises` and two browser files. The other 32 of that series passed.
+The samples are small, and the two rows have different mixes of jobs. No job left a process behind. The four failures without stalls ran with `SCHED_IDLE` at a load of over 100: clients fell up to 800 ms behind, or nodes lost their readiness. None of the 59 runs without stalls at normal priority failed.
+When a complete CI run started beside them, 5 of 8 further runs failed too, of `tests/promises` and two browser files. The other 32 of that series passed.
 
 The packages with sockets or timers passed 6 runs with a stall every 0.4 s. `tests/promises -groups` passed 20 of 20 runs and was added to CI. It then failed 2 of 10 runs of another series, for a loss that the guarantees permit and check 8 does not, and was removed.
 
