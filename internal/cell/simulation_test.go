@@ -367,7 +367,9 @@ func runSimulation(t *testing.T, seed uint64, counts map[string]int) {
 	for len(s.tasks) > 0 {
 		s.advanceRandomTask()
 	}
-	if !losesCell && !restoresCell {
+	// If every attempt at a restoration has failed, the latest map still has the lost store.
+	isLostMember := func(other *simulatedStore) bool { return other.isLost && other.getState().isMember(s.findLatestMap()) }
+	if !losesCell && !slices.ContainsFunc(s.stores, isLostMember) {
 		s.requireConvergence(ctx)
 	}
 }

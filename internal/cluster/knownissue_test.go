@@ -1,6 +1,7 @@
 package cluster_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,15 +15,22 @@ import (
 
 // A second failure in the same store outage therefore stops the room's media.
 func TestKnownIssueActivatedStandbyNamesNoSuccessorInAStoreOutage(t *testing.T) {
-	f := newFixture(t, peerA, peerB)
-	f.becomeStandby(roomName, peerA)
-	f.renewalsFail = true
-	f.advanceTime(3 * time.Second)
-	f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
-	f.advanceTime(time.Minute)
-	require.Len(t, filterRoomInputs[replica.Activate](f), 1)
-	for _, send := range filterEffects[cluster.SendFeed](f) {
-		require.Empty(t, send.Feed.Rooms)
+	// The case with the store shows that the assertions detect a successor.
+	for _, hasStore := range []bool{false, true} {
+		f := newFixture(t, peerA, peerB)
+		id := f.becomeStandby(roomName, peerA)
+		f.renewalsFail = !hasStore
+		f.advanceTime(3 * time.Second)
+		f.stepAgent(cluster.NodeSuspected{Incarnation: peerA.Incarnation, HasCrashed: true})
+		f.advanceTime(time.Minute)
+		require.Len(t, filterRoomInputs[replica.Activate](f), 1)
+
+		// A feed omits a room that has no committed batch.
+		id.Epoch = f.readOwnership().Epoch
+		f.commitBatch(id, 1)
+		f.advanceTime(3 * time.Second)
+		require.Equal(t, hasStore, slices.ContainsFunc(filterEffects[cluster.SendFeed](f), func(send cluster.SendFeed) bool { return len(send.Feed.Rooms) > 0 }))
+		require.Equal(t, hasStore, slices.ContainsFunc(filterRoomInputs[replica.Status](f), func(status replica.Status) bool { return status.StandbyURL != "" }))
 	}
 }
 

@@ -63,6 +63,9 @@ func measureLimitAfterSwitch(t *testing.T, seed uint64, lossFraction float64, in
 // Retransmissions and parity occupy the new link, but have no feedback.
 func TestFirstLimitAfterALossySwitchOmitsTheTimeOfRepairs(t *testing.T) {
 	for seed := range uint64(12) {
-		require.Greater(t, measureLimitAfterSwitch(t, seed, 0.1, 15*time.Millisecond), 0.8*lossySwitchBitrate, "seed %d", seed)
+		for _, lossFraction := range []float64{0, 0.1} {
+			limit := measureLimitAfterSwitch(t, seed, lossFraction, 15*time.Millisecond)
+			require.InEpsilon(t, 0.9*lossySwitchBitrate, limit, 0.1, "seed %d, lossFraction %v", seed, lossFraction)
+		}
 	}
 }

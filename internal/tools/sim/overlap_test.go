@@ -8,12 +8,19 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wovenleaf/rsfu/internal/tools/sim"
 )
 
-var overlapSeedCount = flag.Uint64("overlap-seeds", 150, "number of seeds of TestRoomsAreServedSoonAfterOverlappingFaults")
+const (
+	defaultOverlapSeedCount = 150
+	// maxOverlapGapMilliseconds applies to the default seeds. About one other seed in 5,000 exceeds it (known issue O42).
+	maxOverlapGapMilliseconds = 12_000
+)
+
+var overlapSeedCount = flag.Uint64("overlap-seeds", defaultOverlapSeedCount, "number of seeds of TestRoomsAreServedSoonAfterOverlappingFaults")
 
 func TestRoomsAreServedSoonAfterOverlappingFaults(t *testing.T) {
 	if *trace {
@@ -24,6 +31,11 @@ func TestRoomsAreServedSoonAfterOverlappingFaults(t *testing.T) {
 	var gaps []int
 	runSeeds(t, func(seed uint64, trace io.Writer) sim.Result {
 		result := sim.RunOverlappingFaults(seed, trace)
+		if seed <= defaultOverlapSeedCount {
+			for _, name := range []string{"milliseconds without an owner", "milliseconds without media"} {
+				assert.LessOrEqual(t, result.Counts[name], maxOverlapGapMilliseconds, "%s in seed %d", name, seed)
+			}
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		gaps = append(gaps, result.Counts["milliseconds without an owner"])
