@@ -156,6 +156,7 @@ Give each new entry a line here, and mark the entries that it supersedes.
 - [An independent check of the promises](decisions/independent-check.md)
 - [An independent check of changed tests](decisions/independent-check-of-changed-tests.md)
 - [A second independent check of changed tests](decisions/independent-check-of-changed-tests-2.md)
+- [A third independent check of changed tests](decisions/independent-check-of-changed-tests-3.md)
 - [An independent check of cells](decisions/independent-check-of-cells.md)
 - [An independent check of the features together](decisions/independent-check-of-combinations.md)
 - [An independent check of hedging, reports, votes and messages](decisions/independent-check-of-hedging.md)
