@@ -47,6 +47,7 @@ Each of these removes a failure that a stall of the machine can cause, or a diff
 | The audit of the wire lets an outdated number have two contents | Only with the new `-two-winners`, and only where the client rejects the packet. Nonces are still audited, now in both directions | Not tried |
 | Browser tests pass `movingTransport: false` | That was the default. The test of the node's ICE restarts still requires a collision in each round | Not tried |
 | A simulated client also gets RTCP from a node without a permit | The model is harder for the product | Not tried |
+| `tests/promises` waits 1 s after it has started a recorder | Only with the new `-recorder-processes`. No fault then hits a recorder's first second, in which SIGTERM can end it with an error | Not tried |
 | The first fault of `TestFaultsFindTheirNodeByRole…` is 2 s later; the quality test kills the actual owner; ports are reserved; `Process.Pause` waits for the stop; temporary files are in memory | [The assertions are the same or stricter](reliable-ci.md#changed-tests) | Not tried |
 
 ## A rule without a test
