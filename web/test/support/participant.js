@@ -102,7 +102,12 @@ export class Participant {
   waitForStandby() {
     const hasStandby = () =>
       application.connections.filter(({ connectionState }) => connectionState === "connected").length === 2;
-    return waitUntil("the standby is connected", () => this.page.evaluate(hasStandby));
+    return waitUntil("the standby is connected", () => this.page.evaluate(hasStandby)).catch(async (error) => {
+      const states = await this.page.evaluate(() =>
+        application.connections.map((each) => [each.connectionState, each.iceGatheringState, each.signalingState].join("/")),
+      );
+      assert.fail(`${error.message}: ${JSON.stringify({ states, ...(await this.getRecord()) })}`);
+    });
   }
 
   /** Chromium measures the energy after it has applied the volume, which is 0 for a track that no element plays. */
