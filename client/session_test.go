@@ -81,18 +81,21 @@ func TestJoinRejectsInvalidConfig(t *testing.T) {
 
 func TestJoinToClosedPortRetriesUntilContextEnds(t *testing.T) {
 	server := startMockNode(t, protocol.ServerMessage{})
-	server.Close()
 	ctx, cancel := context.WithCancel(newContext(t))
 	defer cancel()
+	// The local port of a connection refuses others. Another process could take a port that is merely closed.
+	portHolder, err := new(net.Dialer).DialContext(ctx, "tcp", server.Listener.Addr().String())
+	require.NoError(t, err)
+	defer portHolder.Close()
 	var dialCount atomic.Int32
 	config := newConfig(server)
-	config.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+	config.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
 		if dialCount.Add(1) == 3 {
 			cancel()
 		}
-		return new(net.Dialer).DialContext(ctx, network, address)
+		return new(net.Dialer).DialContext(ctx, network, portHolder.LocalAddr().String())
 	}
-	_, err := client.Join(ctx, config)
+	_, err = client.Join(ctx, config)
 	require.ErrorIs(t, err, context.Canceled)
 	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 	require.ErrorContains(t, err, server.Listener.Addr().String())

@@ -36,7 +36,8 @@ func TestLossIsRepairedOnBothLegs(t *testing.T) {
 	room := startRoom(t)
 	publisher, subscriber := room.addPublisher(camera), room.addSubscriber(camera)
 	publisher.dropFirstTransmissions(0, 5, 5, 6)
-	subscriber.dropFirstTransmissions(0, 6, 10, 10, 11)
+	// The node may send the late keyframe twice, which is no retransmission.
+	subscriber.dropFirstTransmissions(0, 0, 6, 10, 10, 11)
 	room.connectClients()
 	var expected []receivedPacket
 	for number := range uint32(20) {

@@ -73,3 +73,11 @@ One run of `owner-unreachable-by-clients` showed a fault of the product: a stall
 | A job ends after 35 minutes, with its processes and goroutines listed | A browser job had no timeout |
 | The output ends with the first errors of each failed log | The end of a log had only the servers' output |
 | `Process.Pause` waits until the process has stopped | SIGSTOP is asynchronous |
+
+## Finds of the last full runs
+
+| Test | Failures | Cause | Change |
+| --- | --- | --- | --- |
+| `TestLossIsRepairedOnBothLegs` | One full run, and 82 of 4,800 with the race detector on contended cores | It counted 4 retransmissions for 5 dropped packets. The node can send a late keyframe packet twice, and the copy then needs none | It drops that packet twice. The assertion is unchanged, and 0 of 4,800 failed |
+| `TestJoinToClosedPortRetriesUntilContextEnds` | 1 of 50 beside other tests | The connection was reset instead of refused, probably because another process had taken the closed port | It dials a port that a connection holds |
+| `simulcast.test.js` in Firefox | One full run, and 0 of 136 afterward | Unknown (O46) | It prints the page's connections |
