@@ -95,3 +95,15 @@ The loser keeps forwarding under numbers that the winner later uses again. The c
 ## Not covered
 
 Browsers, and so their vote by RTCP. Media over TCP on the wire. TLS between the processes. The playback of the audited recordings, whose payloads are synthetic. The SDK of 0.3.0 under overlapping faults: it runs only through an upgrade and three scripted partitions.
+
+## The whole check on d459b0db
+
+`tests/promises/check 9001` took 396 s on 32 idle cores. Eleven of its 14 runs passed.
+
+| Run | Violation | Reading |
+| --- | --- | --- |
+| `cells` | Check 3, 12 times: service returned 5.3 s after a partition that overlapped other faults | O42 |
+| `moving-lossy` | Check 8: 30 packets reached a Go application twice, from two nodes | Not traced. It is M26, and was seen only with the flag |
+| `upgrade` | Check 8: a packet was sent after a confirmed mute | The user had unmuted at 154.616 s, and the reported packets were sent from 154.619 s on, within that unmute. So this appears to be the checker's error (C5), which is not traced |
+
+The 43 built-in scenarios that need 32 cores and last at most 130 s passed on d9eb46f4, one run each. Later commits changed only tests and documents.
